@@ -47,3 +47,8 @@ MemoryError has no errno.
 A check took about 1.5 µs, and each cell or task makes two. Subclasses do not use the list, so those of numpy and pyarrow are wrapped.
 
 Not seen: exhaustion that a program or native code handles by itself, another library's subclass of MemoryError, and a plain MemoryError that a forked child catches.
+
+## A regression of the first version
+
+Wrapping `os.fork` put a frame of the hook between `multiprocessing` and the notebook's fork handler, which looked at its direct caller. A pool's child then did not get the notebook's functions,
+and a partial read of `config` was stale. Five rerun cases showed it; I had not run that suite before I committed. The handler now skips recell's frames.

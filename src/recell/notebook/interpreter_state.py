@@ -5,6 +5,7 @@ import functools
 import os
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Iterable, Iterator
 from types import CodeType, FunctionType
 from typing import Any, Protocol
@@ -407,7 +408,10 @@ class InterpreterState:
 
         def prepare_fork() -> None:
             # A shell escape forks too, but its child runs no notebook code.
-            caller = sys._getframe(1).f_globals.get("__name__")
+            names = (
+                str(frame.f_globals.get("__name__")) for frame, _ in traceback.walk_stack(sys._getframe())
+            )
+            caller = next((name for name in names if get_package(name) != "recell"), "")  # Below the hooks.
             if isinstance(namespace.listener, AccessTracker) and caller != "pty":
                 namespace.listener.read_named_globals()
                 if caller == "multiprocessing.popen_fork":

@@ -115,6 +115,7 @@ class Findings(msgspec.Struct):
     # The objects that are saved by their own pickling methods, and whose types are not exact.
     unchecked_objects: list[object] = []
     has_finalizers: bool = False
+    has_file_states: bool = False
     # The payload has the order of a set that depends on this process's hash seed, or on the set's history.
     has_random_order: bool = False
     has_mutable_code_state: bool = False

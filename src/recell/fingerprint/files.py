@@ -74,6 +74,7 @@ def reduce_path(path: object) -> object:
 
 def reduce_file(path: str, encoder: Encoder) -> Reduction:
     """As `reduce_path`, but the file's content is part of the encoding and is checked on decoding."""
+    encoder.findings.has_file_states = True
     state = None if encoder.context.omits_file_states else get_file_states([path])[0]
     return make_call(restore_file, _resolver.get_logical_path(path), state)
 

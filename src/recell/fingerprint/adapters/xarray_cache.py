@@ -1,7 +1,7 @@
 """The data that xarray keeps in memory after reading a whole variable of a dataset opened without chunks.
 
-While that data is unmodified, it is encoded as if it had not been read. The kernel
-restores the cache separately (see notebook/variables/lazy_arrays.py).
+While that data is unmodified, and its source has a content digest, it is encoded as if it had not been read.
+The kernel restores the cache separately (see notebook/variables/lazy_arrays.py).
 """
 
 import contextlib
@@ -14,8 +14,10 @@ from xarray.backends.file_manager import CachingFileManager
 from xarray.core.indexing import ExplicitlyIndexed, MemoryCachedArray, NumpyIndexingAdapter
 
 from recell.fingerprint.adapters.array_memory import ArrayUse, find_memory_owner, make_layout_key
+from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.files import get_file_signature
+from recell.fingerprint.objects import encode_value
 from recell.fingerprint.open_handles import holds_replaced_file
 from recell.fingerprint.registry import Reduction, make_call, reduce_with_state, register_reducer
 from recell.fingerprint.values import hash_value, serialize
@@ -43,9 +45,7 @@ class CachedData(NumpyIndexingAdapter):
 
     def is_source_in_memory(self) -> bool:
         """Return whether the source holds the array's memory, as it does for strings."""
-        source = self.source
-        while isinstance(source, ExplicitlyIndexed) and hasattr(source, "array"):
-            source = source.array
+        source = _unwrap_source(self.source)
         return isinstance(source, numpy.ndarray) and find_memory_owner(source) is find_memory_owner(
             self.array
         )
@@ -82,11 +82,32 @@ class CachedSelection(NumpyIndexingAdapter):
         return (data.dtype, data.shape, data.tobytes()) == (self.dtype, self.shape, self.array.tobytes())
 
 
-def _find_file_manager(source: Any) -> Any:
-    """Return the read-only CachingFileManager behind the lazy array `source`, or None."""
+def has_content_digest(source: object) -> bool:
+    """Return whether the encoding of the lazy `source` changes with its data. Raises SerializationError.
+
+    That of a Zarr store or a URL has only a location, so it cannot stand for data that was read from there.
+    """
+    if isinstance(_unwrap_source(source), numpy.ndarray):
+        return True
+    if (manager := _find_file_manager(source)) and any(map(_is_absolute_path, manager._args[:1])):
+        return True
+    context = EncodingContext(is_digest_only=True, omits_file_states=True)
+    return encode_value(source, context).findings.has_file_states
+
+
+def _unwrap_source(source: Any) -> Any:
     while isinstance(source, ExplicitlyIndexed) and hasattr(source, "array"):
         source = source.array
-    manager = getattr(getattr(source, "datastore", None), "_manager", None)
+    return source
+
+
+def _is_absolute_path(path: object) -> bool:
+    return isinstance(path, str) and os.path.isabs(path)
+
+
+def _find_file_manager(source: Any) -> Any:
+    """Return the read-only CachingFileManager behind the lazy array `source`, or None."""
+    manager = getattr(getattr(_unwrap_source(source), "datastore", None), "_manager", None)
     return manager if type(manager) is CachingFileManager and manager._mode == "r" else None
 
 

@@ -142,10 +142,12 @@ class LazyArrayMonitor:
         return array
 
     def _observe_read(self, cache: Any, source: object, backend_id: int) -> bool:
-        from recell.fingerprint.adapters.xarray_cache import CachedData
+        from recell.fingerprint.adapters.xarray_cache import CachedData, has_content_digest
 
         try:
             with suspend_tracing():
+                if not has_content_digest(source):
+                    return False
                 data = cache.array = CachedData(cache.array.array, source)
         except (AttributeError, SerializationError, TypeError):  # Not an ndarray, or not from a named file.
             return False

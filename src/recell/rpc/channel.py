@@ -18,7 +18,7 @@ from recell.formats.errors import AuthenticationError, FormatVersionError
 from recell.rpc.credential import Credential, Identity, create_tls_context, parse_identity
 from recell.rpc.errors import ConnectionLostError, ExpiredPeerError, ForeignPeerError, ProtocolError
 
-PROTOCOL_VERSIONS = (4, 4)
+PROTOCOL_VERSIONS = (5, 5)
 """The oldest and newest protocol versions that this release speaks. Two peers' ranges must overlap."""
 
 MAX_HANDSHAKE_BYTES = 64 << 10

@@ -433,3 +433,20 @@ os.replace('b.nc', 'a.nc')
 print(recell.task(lambda item: int(item['tas'][0])).submit(dataset).result())
 """
     assert project.run_python("-c", script).stdout == "1\n"
+
+
+@pytest.mark.parametrize("has_own_cell", [True, False], ids=["summary", "defining cell"])
+def test_random_variable_gives_the_sample_of_its_run(project, create_cluster, has_own_cell):
+    cells = [
+        "import dask.array as da, numpy as np\n"
+        "def simulate(block):\n    return block + np.random.default_rng().integers(10**9)",
+        "ensemble = da.zeros(4, dtype=int, chunks=1).map_blocks(simulate)",
+        "recorded = ensemble.compute().tolist()",
+    ]
+    project.run(cells if has_own_cell else [cells[0], "\n".join(cells[1:])])
+    partner = import_for_partner(project, create_cluster)
+    expression = "[state['ensemble'].compute().tolist() == state['recorded'] for _ in range(2)]"
+    if has_own_cell:
+        expression += " + [state['ensemble'][2].compute() == state['recorded'][2]]"
+    for site in (project, partner):
+        assert evaluate_in_checkpoint(site, f"all({expression})") == "True"

@@ -124,6 +124,19 @@ print(values[:].sum())
     assert process.stdout == "4.0\n" or "InputChangedError" in process.stderr
 
 
+def test_part_of_a_random_variable_that_only_its_own_cell_computed(project, expect_failure):
+    cell = """
+import dask.array as da, numpy as np
+simulate = lambda block: block + np.random.default_rng().integers(10**9)
+ensemble = da.zeros(4, dtype=int, chunks=1).map_blocks(simulate)
+recorded = ensemble.compute()
+"""
+    project.run([cell])
+    outcome = evaluate_in_checkpoint(project, "state['ensemble'][2].compute() == state['recorded'][2]")
+    expect_failure("equal calls are numbered within each graph, so the third gets the first one's sample")
+    assert outcome == "True"
+
+
 def test_client_computes_a_checkpoints_graph_without_blocking(project, expect_failure):
     project.write_file("a.csv", "count\n1\n")
     cell = "total = dask.delayed(lambda path: time.sleep(1) or len(open(path).read()))('a.csv')"

@@ -24,12 +24,13 @@ class TaskReads:
     def __init__(self) -> None:
         self._thread_id = threading.get_ident()
         self._batches: list[Batch] = []
+        self.all_batches: list[Batch] = []  # Also those that stand for blocks that the run saved.
         get_session().submitter.batch_listeners.add(self)
 
     def add_batch(self, batch: "Batch") -> None:
-        # A batch without a function stands for blocks that the run saved.
-        if batch.definition.group.function and threading.get_ident() == self._thread_id:
-            self._batches.append(batch)
+        if threading.get_ident() == self._thread_id:
+            self.all_batches.append(batch)
+            self._batches += [batch] * bool(batch.definition.group.function)
 
     def finish_tasks(self) -> None:
         """Stop collecting, and wait for the tasks so far."""

@@ -242,6 +242,13 @@ class CheckpointInputs:
 class LoadedInputs(CheckpointInputs):
     """The binding of `load_checkpoint`. Its values rename their layers, and load without their files."""
 
+    # Set by the mapping, from `list_counted_functions`.
+    random_functions: frozenset[str] = frozenset()
+
+    def has_drawn(self, function: Digest) -> bool:
+        """Return whether the Dask function with this digest drew unseeded random numbers in the run."""
+        return function[:8].hex() in self.random_functions
+
     def locate_file(self, path: str, expected_state: bytes | None) -> str | RecordedFile | None:
         version = self.files.find_version(path)
         if expected_state is not None and (version is None or version.state != expected_state):

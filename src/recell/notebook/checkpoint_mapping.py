@@ -7,6 +7,7 @@ from typing import Any
 
 from recell.client.dask.lazy_values import LAZY_PACKAGES, ValueInputs
 from recell.client.dask.persisted_blocks import has_modifications
+from recell.client.dask.sample_counts import list_counted_functions
 from recell.client.recorded_inputs import LoadedInputs
 from recell.client.session import Session, get_session
 from recell.fingerprint.files import checks_file_states
@@ -42,6 +43,7 @@ class CheckpointMapping(Mapping[str, Any]):
         create_inputs = functools.partial(ValueInputs, session.file_view, checkpoint.run, cells)
         self._inputs = create_inputs()
         self._get_strict_inputs = functools.cache(lambda: create_inputs(accepts_updates=False))
+        self._random_functions = list_counted_functions(checkpoint.build_state(None).settings)
         self._loaded_bindings: set[Binding] = set()
         self._errors: dict[str, SerializationError] = {}
         self._library_objects: dict[str, Any] = {}
@@ -75,7 +77,9 @@ class CheckpointMapping(Mapping[str, Any]):
     def _select_inputs(self, origin: Origin) -> LoadedInputs:
         """A value may read an updated file only if the run had seen that content when it saved the value."""
         is_earlier = origin.position < self._inputs.last_update_index
-        return self._get_strict_inputs() if is_earlier else self._inputs
+        inputs = self._get_strict_inputs() if is_earlier else self._inputs
+        inputs.random_functions = self._random_functions
+        return inputs
 
     def _check_modules(self, module_names: set[str]) -> None:
         """Raise InputChangedError if a graph that uses `module_names` may run edited code."""

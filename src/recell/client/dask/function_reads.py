@@ -19,8 +19,10 @@ from recell.client.dask.internals import is_finalize_key
 from recell.client.dask.layers.segments import InnerLayers
 from recell.client.dask.layers.writer import get_key_name
 from recell.client.dask.local.steps import local_step_listener
+from recell.client.dask.recorded_calls import create_result_error, find_changed_results
 from recell.client.observed_reads import TaskReads, create_unchecked_error
 from recell.client.recorded_files import RecordedFiles
+from recell.client.recorded_inputs import LoadedInputs
 from recell.formats.context_variables import use_value
 from recell.formats.errors import InputChangedError
 
@@ -37,10 +39,13 @@ class GraphObserver(TaskReads):
     def add_local_steps(self, steps: Iterable[Node]) -> None:
         self.has_local_step |= bool(_find_untraced_step(steps))
 
-    def check_part(self, files: RecordedFiles, build_graph: GraphBuilder) -> None:
+    def check_part(
+        self, files: RecordedFiles, checkpoint: LoadedInputs | None, build_graph: GraphBuilder
+    ) -> None:
         """Raise an error if the loaded part from `build_graph` read an input that differs in `files`."""
         changed = self.list_changed_inputs(files)
-        if not (changed or self.has_local_step or self.find_unobserved_read()):
+        names = find_changed_results(self.all_batches, checkpoint) if checkpoint else set()
+        if not (changed or names or self.has_local_step or self.find_unobserved_read()):
             return
         own_reads = TaskReads()
         with use_value(local_step_listener, _refuse_untraced_step):
@@ -49,6 +54,8 @@ class GraphObserver(TaskReads):
         if shared := next(filter(own_inputs.__contains__, changed), None):
             raise InputChangedError(shared.name)
         own_reads.check_inputs(files)
+        if checkpoint and (names := find_changed_results(own_reads.all_batches, checkpoint)):
+            raise create_result_error(min(names))
 
 
 def select_used_keys(graph: HighLevelGraph, names: Collection[str]) -> tuple[Any, list[Any]]:

@@ -50,6 +50,7 @@ from recell.client.dask.graph_data import (
 )
 from recell.client.dask.layers.segments import DeferredLayer, Segment
 from recell.client.dask.local.steps import local_step_listener
+from recell.client.dask.recorded_calls import computed_checkpoints
 from recell.client.dask.scheduler import dask_get
 from recell.client.pickled_inputs import PickledInputs
 from recell.client.recorded_files import RecordedFiles
@@ -66,6 +67,10 @@ class LoadedPart:
 
     reads: GraphReads
     files: RecordedFiles
+    checkpoint: LoadedInputs | None = None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return LoadedPart, (self.reads, self.files)
 
 
 # By the id of a live expression or layer. Equal expressions of two checkpoints are one object.
@@ -88,7 +93,7 @@ def bind_collections(collections: Iterable[Any], inputs: LoadedInputs) -> None:
         else:
             reads = GraphReads((), _mark_layers(collection))
         if any(reads):
-            _bind_roots(_list_roots(collection), [LoadedPart(reads, inputs.files)])
+            _bind_roots(_list_roots(collection), [LoadedPart(reads, inputs.files, inputs)])
 
 
 def _mark_layers(collection: Any) -> str:
@@ -247,6 +252,11 @@ class _CheckedScheduler:
             self.persist = method  # It calls Dask's `persist` again.
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        checkpoints = [part.checkpoint for part, _ in self._traced_checks if part.checkpoint]
+        with use_value(computed_checkpoints, checkpoints):
+            return self._compute_checked(*args, **kwargs)
+
+    def _compute_checked(self, *args: Any, **kwargs: Any) -> Any:
         observer = GraphObserver() if self._is_traced else None
         try:
             with use_value(local_step_listener, observer.add_local_steps if observer else None):
@@ -258,7 +268,7 @@ class _CheckedScheduler:
         if observer:
             with use_value(_is_checking, True):
                 for part, build_graph in self._traced_checks:
-                    observer.check_part(part.files, build_graph)
+                    observer.check_part(part.files, part.checkpoint, build_graph)
         return results
 
 
@@ -417,7 +427,7 @@ def _find_segment_checks(graph: HighLevelGraph) -> dict[tuple[int, int], _Check]
         if segment not in _segment_parts:
             name = next(iter(inspect_segment(segment).values()), "")
             _segment_parts[segment] = (
-                LoadedPart(GraphReads((), name), segment.binding.files) if name else None
+                LoadedPart(GraphReads((), name), segment.binding.files, segment.binding) if name else None
             )
         names[id(segment.binding)].update({segment.index.output} & graph.layers.keys())
         if part := _segment_parts[segment]:

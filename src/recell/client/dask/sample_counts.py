@@ -22,6 +22,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Protocol, cast
 
+from recell.client.dask.recorded_calls import computed_checkpoints
 from recell.client.dask.settings import SavedSettings
 from recell.client.samples import SampleSequence
 from recell.formats.digest import Digest
@@ -54,6 +55,8 @@ class SampleCounts(SavedSettings):
         self._pending: dict[Digest, list[_Calls]] = {}
         self._awaited_refs: dict[Digest, Ref] = {}
         self._sequences: dict[Digest, SampleSequence] = {}
+        # Those of the graph in progress, for the functions that repeat the sample of a checkpoint.
+        self._recorded_sequences: dict[Digest, SampleSequence] = {}
         self._lock = threading.RLock()
         super().__init__()
 
@@ -71,6 +74,8 @@ class SampleCounts(SavedSettings):
             self._sequences = sequences
 
     def get_sequence(self, function: Digest) -> SampleSequence:
+        if _is_recorded(function):
+            return self._recorded_sequences.setdefault(function, SampleSequence())
         counts = _decode_call_counts(self._get_setting(_get_setting_name(function) + _CALLS_SUFFIX))
         return self._sequences.setdefault(
             function, SampleSequence(lambda item: counts[item[:_CALL_DIGEST_SIZE]])
@@ -81,6 +86,8 @@ class SampleCounts(SavedSettings):
 
     def get_count(self, function: Digest, call: Digest = b"") -> int:
         """Return the count of `function` plus that of its `call`. This waits for one earlier call."""
+        if _is_recorded(function):
+            return 0
         if (ref := self._awaited_refs.pop(function, None)) is not None:
             ref.column.wait(range(ref.index, ref.index + 1))
             self._count_finished_calls()
@@ -93,6 +100,9 @@ class SampleCounts(SavedSettings):
 
     def add_calls(self, function: Digest, calls: _Calls) -> None:
         """Count the `calls` of one graph once one of them draws, or all have finished."""
+        if _is_recorded(function):
+            self._recorded_sequences.pop(function, None)
+            return
         with self._lock:
             self._pending.setdefault(function, []).append(calls)
         self._awaited_refs[function] = calls[0][1]
@@ -166,6 +176,18 @@ class SampleCounts(SavedSettings):
         generator_settings = [generator.setting for generator in self.generators if self._changes]
         self._mark_undecided_counts()
         return dict(self._changes), {*self._changes, *generator_settings}
+
+
+def list_counted_functions(settings: Iterable[str]) -> frozenset[str]:
+    """Return the first 16 hexadecimal digits of each function that `settings` count."""
+    return frozenset(
+        name.removeprefix(_SETTING_PREFIX)[:16] for name in settings if name.startswith(_SETTING_PREFIX)
+    )
+
+
+def _is_recorded(function: Digest) -> bool:
+    """A graph from `load_checkpoint` repeats the first sample of each function that drew in its run."""
+    return any(item.has_drawn(function) for item in computed_checkpoints.get())
 
 
 def _is_decided(calls: _Calls) -> bool:

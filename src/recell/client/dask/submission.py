@@ -213,6 +213,7 @@ class Submission:
                 sample_counts.get_sequence(identify_functions(functions)) if functions else SampleSequence(),
                 bool(use_counts) or any(stage.transient_positions for stage in stages),
                 [(stage.root.key, stage.part_count) for stage in stages],
+                identify_functions(functions) if functions else b"",
             )
             for stage, ref in zip(stages, refs, strict=True):
                 self._refs[stage] = ref

@@ -6,6 +6,7 @@ from typing import Any
 from recell.client.batch import Batch
 from recell.client.capture import Capture, CapturedArgument, PendingComposite, Unhashed
 from recell.client.dask.program import CallOptions
+from recell.client.dask.recorded_calls import computed_checkpoints, function_digests, get_recorded_namespace
 from recell.client.refs import Ref, RefList
 from recell.client.samples import SampleSequence
 from recell.client.session import get_session
@@ -25,6 +26,7 @@ class ProgramTask(Task[..., Any]):
         samples: SampleSequence,
         uses_transient_values: bool,
         block_keys: Sequence[tuple[object, int]],
+        function_digest: bytes = b"",
     ) -> RefList:
         """As `map`, with the same fingerprints. The blocks of a layer mostly share one code."""
         session = get_session()
@@ -64,7 +66,10 @@ class ProgramTask(Task[..., Any]):
             list(map(capture_options, options)),
         ]
         trees = definition.trees + capture.trees
-        batch = Batch(definition.definition, len(codes), columns, {}, trees, session.namespace)
+        namespace = (get_recorded_namespace() if function_digest else "") or session.namespace
+        batch = Batch(definition.definition, len(codes), columns, {}, trees, namespace)
+        if function_digest and computed_checkpoints.get():
+            function_digests[batch] = function_digest
         batch.samples, batch.affinities = samples.add_batch(batch.fingerprints, batch.results), affinities
         batch.uses_transient_values, batch.block_keys = uses_transient_values, block_keys
         if uses_transient_values:

@@ -24,7 +24,7 @@ from recell.formats.batches import split_by_length
 from recell.formats.content import NO_CONTENT, Content, get_digest
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.digest import Digest
-from recell.formats.entry import Entry
+from recell.formats.entry import NONDETERMINISTIC, Entry
 from recell.formats.errors import ContentMissingError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.records import encode_record, load_records
@@ -63,7 +63,12 @@ def extend_summaries(
         builder = _TableBuilder(stages, refs, saved_blocks.list_tasks(), grids)
     except ContentMissingError:
         return
-    if extended := [summary for summary, blocks in new_blocks.items() if builder.add_table(summary, blocks)]:
+    extended = [
+        summary
+        for summary, blocks in new_blocks.items()
+        if builder.add_table(summary, blocks, False) | builder.add_table(summary, blocks, True)
+    ]
+    if extended:
         publish_summaries(extended, builder.trees)
 
 
@@ -101,8 +106,9 @@ class _TableBuilder:
         self._first_depth = max((group.depth + 1 for page in pages for group in page.groups), default=0)
         tasks = [(batch.fingerprints[index], batch.variants[index]) for batch, index in self._calls.values()]
         entries = session.store.run(look_up_tasks(session.store.client, tasks, session.namespace))
-        # Only the stages that a later graph would reuse: a random or volatile one, and all after it, may not.
+        # Only the stages that a later graph would reuse: a volatile one, and all after it, may not.
         self._entries: dict[Stage, Entry] = {}
+        self._sampled_stages: set[_Task] = set()
         for (stage, (batch, index)), entry in zip(self._calls.items(), entries, strict=True):
             is_repeatable = index not in batch.volatile_reasons and index not in batch.withdrawn_indices
             has_inputs = all(
@@ -111,43 +117,56 @@ class _TableBuilder:
             )
             if (
                 entry
-                and not entry.flags
+                and not entry.flags & ~NONDETERMINISTIC
                 and entry.result == batch.results[index]
                 and is_repeatable
                 and has_inputs
             ):
                 self._entries[stage] = entry
+                if entry.flags or not self._sampled_stages.isdisjoint(self._iterate_inputs(stage)):
+                    self._sampled_stages.add(stage)
         contents = list({entry.observations for entry in self._entries.values()} - {NO_CONTENT})
         records = load_records(session.store, contents, list[Observation])
         self._observations = dict(zip(contents, records, strict=True))
         self._groups: dict[Batch, RowGroup] = {}
 
-    def add_table(self, summary: Summary, layers: dict[Digest, list[tuple[Node, Stage | Part]]]) -> bool:
-        """Add the reusable blocks of `layers` to `summary`. Return whether there are any."""
+    def add_table(
+        self, summary: Summary, layers: dict[Digest, list[tuple[Node, Stage | Part]]], is_sampled: bool
+    ) -> bool:
+        """Add the reusable or the sampled blocks of `layers` to `summary`. Return whether that changed it."""
         stages = (_get_stage(source) for pairs in layers.values() for _, source in pairs)
-        numbers = self._number_tasks([stage for stage in stages if stage in self._entries])
+        outputs = dict.fromkeys(
+            stage
+            for stage in stages
+            if stage in self._entries and (stage in self._sampled_stages) == is_sampled
+        )
+        numbers = self._number_tasks(list(outputs))
         if not numbers:
             return False
         blocks = {
             digest: {
                 split_key(node.key)[1]: _create_block(node, source, numbers[stage])
                 for node, source in pairs
-                if (stage := _get_stage(source)) in numbers
+                if (stage := _get_stage(source)) in outputs
             }
             for digest, pairs in layers.items()
         }
         pages = [self._build_page(tasks, numbers) for tasks in split_by_length(list(numbers), PAGE_LENGTH)]
         names = {digest: split_key(pairs[0][0].key)[0] for digest, pairs in layers.items()}
         grids = {digest: self._grids[name] for digest, name in names.items() if name in self._grids}
-        table = Table(blocks, [self._add_record(page, []) for page in pages], grids)
+        table = Table(blocks, [self._add_record(page, []) for page in pages], grids, is_sampled)
+        new_content = self._add_record(table, table.pages)
+        if is_sampled and new_content == next(reversed(summary.tables), None):
+            return False
         summary.tables = {
             content: earlier
             for content, earlier in summary.tables.items()
-            if not all(
+            if earlier.is_sampled != is_sampled
+            or not all(
                 items.keys() <= blocks.get(digest, {}).keys() for digest, items in earlier.blocks.items()
             )
         }
-        summary.tables[self._add_record(table, table.pages)] = table
+        summary.tables[new_content] = table
         return True
 
     def _iterate_inputs(self, task: _Task) -> Iterator[_Task]:

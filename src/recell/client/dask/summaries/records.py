@@ -66,11 +66,16 @@ class Block(msgspec.Struct, array_like=True, gc=False):
 
 
 class Table(msgspec.Struct, array_like=True):
-    """`blocks` is by layer digest, and then by the indices in the block's key. `grids` is by layer too."""
+    """`blocks` is by layer digest, and then by the indices in the block's key. `grids` is by layer too.
+
+    The blocks of a table that `is_sampled` depend on unseeded random numbers. A later graph of a run draws
+    again, so only the variable of a checkpoint uses them.
+    """
 
     blocks: dict[Digest, dict[tuple[int, ...], Block]]
     pages: list[Content]
     grids: dict[Digest, tuple[int, ...]] = {}
+    is_sampled: bool = False
 
 
 class SummaryRecord(msgspec.Struct, array_like=True):

@@ -22,6 +22,7 @@ from recell.client.dask.summaries.tables import (
     find_invalid_tasks,
     list_column,
 )
+from recell.client.recorded_inputs import LoadedInputs
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.execution.messages import TaskGroup
@@ -65,10 +66,11 @@ class SavedBlocks:
         names = defaultdict(list)
         for record in index.records if is_listed else index.all_records.values():
             names[record.digest].append(record.name)
+        is_bound = checkpoint is not None and summary.segment.binding is checkpoint
         for table in reversed(summary.tables.values()):
-            reader = TableReader(
-                table, checkpoint, bool(checkpoint) and summary.segment.binding is checkpoint
-            )
+            if table.is_sampled and not (is_bound and isinstance(checkpoint, LoadedInputs)):
+                continue
+            reader = TableReader(table, checkpoint, is_bound)
             for digest, blocks in table.blocks.items():
                 for name in names[digest]:
                     self.layers.setdefault(name, []).append((reader, blocks))

@@ -211,8 +211,9 @@ def test_lazy_value_is_recorded_or_names_its_changed_input(project, change):
     time.sleep(0.1)  # A file must be older than the commit by more than a tick of its clock.
     cells = [f"{name}_value = {SOURCES[name].replace('DIR', f'inputs/{name}/current')}" for name in names]
     offset = CHANGES.index(change)
-    # The run reads the inputs of every other source.
-    sums = ", ".join(f"dask.compute({name}_value.copy().sum())" for name in names[offset % 2 : 9 : 2])
+    # The run reads the inputs of every other one of these.
+    read_names = [*UNTRACED_SOURCES, "native", "user_array"]
+    sums = ", ".join(f"dask.compute({name}_value.copy().sum())" for name in read_names[offset % 2 :: 2])
     project.run([DEFINITIONS, *cells, f"_ = {sums}"])
     outcomes = json.loads(project.run_python("-c", READER, project.name, change, offset, *names).stdout)
     failures = {}

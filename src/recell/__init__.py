@@ -19,6 +19,7 @@ if TYPE_CHECKING:
     from recell.client.task import put as put
     from recell.client.task import task as task
     from recell.fingerprint.custom_serializers import register_serializer as register_serializer
+    from recell.formats.errors import QuotaExceededError as QuotaExceededError
     from recell.formats.errors import RecellError as RecellError
     from recell.notebook.checkpoint_mapping import load_checkpoint as load_checkpoint
 
@@ -26,6 +27,7 @@ if TYPE_CHECKING:
 _MODULES = {
     "Executor": "client.executor",
     "File": "client.file",
+    "QuotaExceededError": "formats.errors",
     "RecellError": "formats.errors",
     "Ref": "client.refs",
     "RefList": "client.refs",

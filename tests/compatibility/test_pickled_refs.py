@@ -8,11 +8,13 @@ import pickle
 from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from recell.cluster.content_client import ContentClient
 from recell.cluster.reachability import scan_legacy_values
 from recell.formats.blob import encode_blob
+from recell.formats.cell_links import find_pickled_contents
 from recell.formats.content import Payload, make_stored_content
 from recell.formats.merkle import CHUNK_SIZE, build_tree
 from tests.compatibility.test_unlinked_contents import (
@@ -85,6 +87,15 @@ def test_scan_finds_the_refs_beside_a_missing_chunk(missing_index):
     assert asyncio.run(scan_legacy_values(contents, [tree.content])) == {*expected} - {
         expected[missing_index]
     }
+
+
+@pytest.mark.parametrize("protocol", range(pickle.HIGHEST_PROTOCOL + 1))
+def test_scan_finds_the_contents_of_a_ref_and_a_list_under_every_protocol(protocol):
+    """A Ref pickled its content as bytes, and a RefList all of them as one MessagePack array."""
+    digests = [*(bytes([value]) * 32 for value in range(256)), bytes(range(32)), b"\\u0041\\\\" * 4]
+    contents = [make_stored_content(digest, 2000) for digest in digests]
+    for value in (contents, msgspec.msgpack.encode(contents)):
+        assert set(find_pickled_contents(pickle.dumps(value, protocol))) >= set(contents)
 
 
 def check_ref_value(project, expression):

@@ -8,6 +8,8 @@ from recell.client.lost_results import flag_entries, was_result_discarded
 from recell.cluster.catalog_messages import SESSION_TIMEOUT, ImportRecord, PinKind
 from recell.cluster.gc import messages, schedule, tracing
 from recell.cluster.gc.client import call_collector
+from recell.cluster.reachability import find_missing_contents
+from recell.cluster.replication import recent_writes
 from recell.cluster.replication.backfill import Backfill
 from recell.formats.content import INLINE_TAG, get_digest, make_stored_content
 from recell.formats.entry import DIGEST_ONLY, Entry, EntryKind, make_key
@@ -93,7 +95,7 @@ async def test_retention_follows_the_last_use_across_restarts():
 async def test_use_is_durable_on_every_replica_when_it_is_answered(fault, node_id):
     async with create_gc_cluster() as cluster:
         user = await create_garbage(cluster)
-        unindexed_values = () if fault == "down during the use" else range(100, 110)
+        unindexed_values = range(100, 110)
         for value in unindexed_values:
             await user.put_result(value)
         cluster.clock_offset += 10 * DAY
@@ -114,6 +116,28 @@ async def test_use_is_durable_on_every_replica_when_it_is_answered(fault, node_i
             await user.collect_garbage(14 * DAY)
         assert None not in [await user.lookup(EntryKind.TASK, task) for task in CELL]
         await user.verify_contents(*contents)
+
+
+@pytest.mark.parametrize(("has_log", "absence"), [(True, 0), (False, 0), (True, 900)])
+@simulated
+async def test_returning_replica_gets_the_use_times_of_blobs(has_log, absence, monkeypatch):
+    if not has_log:
+        monkeypatch.setattr(recent_writes, "MAX_LOG_BYTES", 0)
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        used, _ = [[await user.put_result(start + value) for value in range(10)] for start in (0, 100)]
+        await asyncio.sleep(5)
+        cluster.clock_offset += 10 * DAY
+        cluster.nodes["store-1"].crash()
+        await asyncio.sleep(10)
+        assert await find_missing_contents(user.store, used) == []
+        await asyncio.sleep(absence)
+        await cluster.recover()
+        cluster.clock_offset += 10 * DAY
+        for _ in range(2):
+            report = await user.collect_garbage(14 * DAY)
+        await user.verify_contents(*used)
+        assert report.live_blobs == 2 * len(used)
 
 
 @simulated

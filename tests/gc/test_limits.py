@@ -14,11 +14,12 @@ from recell.cluster.coordinator import Record, Snapshot, Space
 from recell.cluster.coordinator_factory import open_coordinator
 from recell.cluster.exchanges import RUN_EXCHANGE, Exchange, Step
 from recell.cluster.forwarding import FORWARD_REQUEST
-from recell.cluster.limits import LIMITS_KEY, QuotaExceededError, decode_limits
+from recell.cluster.limits import LIMITS_KEY, decode_limits
 from recell.cluster.replication.primary import SMALL_UPLOAD_SIZE
 from recell.cluster.store_messages import PUT_BLOBS, PutBlobsRequest
 from recell.formats.blob import encode_blob
 from recell.formats.content import Payload
+from recell.formats.errors import QuotaExceededError
 from recell.formats.merkle import build_tree
 from recell.server.coordinator_space import describe_shortage
 from tests.support.cluster import run_recell, wait_until

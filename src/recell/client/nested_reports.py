@@ -1,15 +1,17 @@
-"""Tells a parent task's worker of each nested result, for `invalidate` after the parent's death."""
+"""Reports each result as it arrives, because the reporting process may end at any time.
 
-from collections.abc import Sequence
+A parent task tells its worker, for `invalidate`. A subprocess tells the cell or task that started it.
+"""
+
+from collections.abc import Callable, Sequence
 
 from recell.client.batch import Batch
 from recell.client.failures import DeferredFailure
-from recell.execution.task_context import TaskContext
 from recell.formats.content import Content
 from recell.formats.task_tree import TaskTable
 
 
-def report_batch(batch: Batch, context: TaskContext) -> None:
+def report_batch(batch: Batch, report_tables: Callable[[list[TaskTable]], None]) -> None:
     """Report the present and future results of `batch`, which must not have started."""
     reported_trees: set[Content] = set()
 
@@ -26,7 +28,7 @@ def report_batch(batch: Batch, context: TaskContext) -> None:
                 table.results.append(result)
         table.subtrees = sorted(filter(None, trees))
         if table.results or table.subtrees:
-            context.report_tables([table])
+            report_tables([table])
 
     report_results(range(len(batch.results)), batch.results)
     batch.on_results = report_results

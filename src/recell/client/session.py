@@ -16,6 +16,7 @@ from recell.cluster.catalog_client import CatalogClient
 from recell.cluster.catalog_messages import Run
 from recell.cluster.config import ClusterConfig
 from recell.cluster.embedded import resolve_cluster
+from recell.execution.subprocess_tasks import find_parent_work
 from recell.execution.task_context import get_task_context
 from recell.fingerprint.input_binding import set_process_binding
 from recell.formats.assumptions import FileLayout
@@ -41,6 +42,7 @@ class Session:
         self.directory = os.path.realpath(directory)
         self.on_notice: Callable[[str], None] = lambda text: print(f"recell: {text}", file=sys.stderr)
         self.store = BlockingStore(config, is_deferred=True)
+        self.store.client.is_for_tasks = get_task_context() is not None
         self.catalog = CatalogClient(self.store.client)
         self._registration = Registration(self.store, self.catalog)
         self._opening: Future[None] | None = self.store.start(self._registration.register())
@@ -163,7 +165,7 @@ def get_session() -> Session:
         try:
             if _session and get_task_context():
                 _session.resume()  # An earlier task of this process may have released it.
-            return _session or start_session()
+            return _session or _join_parent_work(start_session())
         except Exception:
             mark_volatile("could not connect to the cluster")
             raise
@@ -209,7 +211,18 @@ def connect(cluster_file: str | os.PathLike[str]) -> None:
         raise InvalidInputError(
             f"A notebook cannot switch to the cluster in {cluster_file}; use --cluster or RECELL_CLUSTER"
         )
-    start_session(config=config)
+    _join_parent_work(start_session(config=config))
+
+
+def _join_parent_work(session: Session) -> Session:
+    """In a process that a cell or task has started, use that work's import and report the tasks to it."""
+    if work := find_parent_work(session.config.cluster_id):
+        session.submitter.report_to_parent(work)
+        session.store.client.is_for_tasks |= not work.cluster_id
+        if work.namespace != session.namespace:
+            with suspend_tracing():
+                session.use_namespace(work.namespace)
+    return session
 
 
 def _set_session(session: Session | None) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import sys
 import weakref
@@ -22,6 +23,7 @@ from recell.client.task_output import TaskOutput
 from recell.cluster.catalog_client import CatalogClient
 from recell.execution.force_ids import get_shared_force_id
 from recell.execution.messages import CallSource
+from recell.execution.subprocess_tasks import ParentWork, append_tables
 from recell.execution.task_context import TaskContext, get_task_context, get_task_source
 from recell.formats.cached_property import cached_property
 from recell.formats.errors import RecellError
@@ -49,6 +51,7 @@ class Submitter:
         self.batch_listeners: weakref.WeakSet[BatchListener] = weakref.WeakSet()
         self._file_view, self._catalog, self._resume = file_view, catalog, resume
         self._log: TaskLog | None = None
+        self._parent_work: ParentWork | None = None
         script_path = getattr(sys.modules.get("__main__"), "__file__", None) or "python"
         name = (
             f"{self.store.client.config.credential.user}/{os.path.splitext(os.path.basename(script_path))[0]}"
@@ -73,6 +76,10 @@ class Submitter:
         from recell.client.evaluator import Evaluator
 
         return Evaluator(self._file_view, self.definitions, self.task_output, self.random_notices)
+
+    def report_to_parent(self, work: ParentWork) -> None:
+        """Add the later tasks of this process to `work`."""
+        self._parent_work = work
 
     def set_cell(self, name: str, cell_index: int) -> None:
         """Attribute later tasks to that cell of the notebook `name`, in profiles, logs and failures."""
@@ -102,14 +109,15 @@ class Submitter:
         if self._is_repeated_run and not get_task_source():  # It must not replace the run's own records.
             batch.source, batch.describe_program = create_debug_source(self.source), None
         if context := get_task_context():
-            from recell.client.nested_reports import report_batch
-
             context.authorize_submission()
             if self._log is None:
                 self._record_nested_tasks(context)
-            report_batch(batch, context)
         else:
             self._prepare_submission()
+        if context or self._parent_work:
+            from recell.client.nested_reports import report_batch
+
+            report_batch(batch, functools.partial(self._report_tables, context))
         if self._log:
             share_staged_writes()
             self._log.batches.append(batch)
@@ -160,8 +168,9 @@ class Submitter:
         """Make the running cell reference the index entries in `table`, without counting them as tasks."""
         if self._log and table not in self._log.tables[-1:]:
             self._log.tables.append(table)
-            if context := get_task_context():
-                context.report_tables([table])
+            self._report_tables(get_task_context(), [table])
+        elif self._parent_work and not self._log:
+            self._report_tables(None, [table])
 
     def print_task_output(self, can_raise: bool = False) -> None:
         """Print, in submission order, what finished tasks wrote to their standard streams.
@@ -182,6 +191,18 @@ class Submitter:
             failure_lists = list(self.evaluator.resolver.unlogged_failures.values())
             for notice in describe_unread_failures(failure_lists) if should_wait else ():
                 self._file_view.notify(notice)
+
+    def _report_tables(self, context: TaskContext | None, tables: list[TaskTable]) -> None:
+        if context:
+            context.report_tables(tables)
+        if self._parent_work:
+            try:
+                append_tables(self._parent_work, tables)
+            except OSError as error:
+                self._parent_work = None
+                self._file_view.notify(
+                    f"no checkpoint will keep the tasks of this subprocess from GC: {error}"
+                )
 
     def _create_log(self) -> TaskLog:
         return TaskLog(self._file_view, lambda: self.evaluator)

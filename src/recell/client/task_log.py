@@ -59,6 +59,7 @@ class TaskLog:
         self.batches: list[Batch] = []
         # Index entries that the work used, other than those of its tasks.
         self.tables: list[TaskTable] = []
+        self.subprocess_tables: list[TaskTable] = []
         self.pickled_contents: set[Content] = set()
         self._pickled_table: TaskTable | None = None
         self.written_files = WrittenFiles()
@@ -69,6 +70,9 @@ class TaskLog:
         self.awaited_segments: set[tuple[object, range]] = set()  # Only those after an unfinished poll.
         self._discard_checks: dict[str, tuple[Digest, Future[bool]]] = {}
         self._file_view, self._get_evaluator = file_view, get_evaluator
+
+    def has_results(self) -> bool:
+        return bool(self.batches or self.pickled_contents or self.subprocess_tables)
 
     def get_counts(self) -> TaskCounts:
         return self._count_tasks(self.batches)
@@ -167,7 +171,8 @@ class TaskLog:
         batches_by_name: dict[str, list[Batch]] = {}
         for batch in self.batches:
             batches_by_name.setdefault(batch.name, []).append(batch)
-        tables = [_build_table(name, batches) for name, batches in batches_by_name.items()] + self.tables
+        tables = [_build_table(name, batches) for name, batches in batches_by_name.items()]
+        tables += [*self.tables, *self.subprocess_tables]
         if self.pickled_contents:
             self._pickled_table = publish_pickled_values(self._file_view.store, self.pickled_contents.copy())
             tables.append(self._pickled_table)

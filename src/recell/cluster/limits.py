@@ -6,7 +6,6 @@ import msgspec
 
 from recell.cluster.coordinator import Coordinator, Snapshot
 from recell.cluster.gc.messages import DEFAULT_KEEP_UNUSED
-from recell.formats.errors import ClusterError
 from recell.rpc.method import Method
 
 LIMITS_KEY = "catalog/limits/"
@@ -14,10 +13,6 @@ LIMITS_KEY = "catalog/limits/"
 CORE_TIME_PREFIX = "catalog/core_time/"
 # The stored bytes of each user at the last measurement, while any quota is set.
 STORED_BYTES_KEY = "gc/stored_bytes"
-
-
-class QuotaExceededError(ClusterError):
-    """The caller's checkpoints reference more bytes than the caller's quota."""
 
 
 class Limits(msgspec.Struct, frozen=True):

@@ -43,6 +43,8 @@ class StoreClient(StoreRouter):
 
     gc_epoch = 0
     """The epoch of the GC session that protects what this client writes or confirms. 0: no session."""
+    is_for_tasks = False
+    """Whether this is the client of a worker or of a task, whose uploads no quota refuses."""
     uses_import = False
     """Whether this client has seen a run under an import, whose blobs may be in an attached bundle."""
     on_session_expired: Callable[[], Awaitable[object]] | None = None
@@ -134,10 +136,11 @@ class StoreClient(StoreRouter):
     async def put_blobs(self, blobs: Sequence[Blob], gc_epoch: int | None = None) -> None:
         """Return when every replica has verified and fsynced `blobs`. May raise StorageFullError."""
         digests = [blob.digest for blob in blobs]
+        create_request = functools.partial(messages.PutBlobsRequest, is_for_task=self.is_for_tasks)
 
         async def send_batch(address: str, batch: list[Blob]) -> list[None]:
             parts = list(split_by_size(batch, messages.measure_blob, messages.BLOB_BATCH_BYTES))
-            await self._call_pipelined(address, messages.PUT_BLOBS, messages.PutBlobsRequest, parts, gc_epoch)
+            await self._call_pipelined(address, messages.PUT_BLOBS, create_request, parts, gc_epoch)
             return [None] * len(batch)
 
         await self.route_items(digests, blobs, send_batch)

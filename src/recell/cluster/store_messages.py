@@ -50,6 +50,7 @@ class ArchiveRequest(msgspec.Struct, array_like=True):
 class PutBlobsRequest(msgspec.Struct, array_like=True):
     gc_epoch: int
     blobs: list[Blob]
+    is_for_task: bool = False
 
 
 class WatchRequest(msgspec.Struct, array_like=True):

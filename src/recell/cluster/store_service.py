@@ -22,7 +22,7 @@ from recell.cluster.replication.disk_generation import DiskGeneration
 from recell.cluster.replication.disk_marks import DiskMarks
 from recell.cluster.replication.election import Election
 from recell.cluster.replication.grace import GracePeriod
-from recell.cluster.replication.heartbeats import log_until_joined, send_heartbeats
+from recell.cluster.replication.heartbeats import check_id_is_vacant, log_until_joined, send_heartbeats
 from recell.cluster.replication.holdings import claim_disk
 from recell.cluster.replication.log_trimming import LogTrimmer
 from recell.cluster.replication.loop_delay import LoopMonitor
@@ -156,6 +156,7 @@ class StoreService:
     async def run(self) -> None:
         """Raises NodeReplacedError if another process takes over this node's id."""
         generation = self._generation
+        await check_id_is_vacant(self._tracker, self._peers, generation)
         self.client.start_watching()
         await run_concurrently(
             [

@@ -17,21 +17,23 @@ _VARIABLE_NAME = b"RECELL_FORCE_ID"
 
 def export_task_force_id(force_id: bytes) -> None:
     """Pass `force_id`, which may be empty, to the processes that the next task starts."""
-    _export_value(force_id.hex().encode())
+    export_variable(_VARIABLE_NAME, force_id.hex().encode())
 
 
 def export_force_id_path() -> None:
     """Pass this kernel's file to the processes that it starts from now on."""
     with suspend_tracing():
-        _export_value(os.fsencode(get_home_directory() / "forced-cells" / os.urandom(8).hex()))
+        export_variable(
+            _VARIABLE_NAME, os.fsencode(get_home_directory() / "forced-cells" / os.urandom(8).hex())
+        )
 
 
 @contextlib.contextmanager
 def share_force_id(force_id: bytes) -> Iterator[None]:
     """Make `force_id` visible to this kernel's processes, also to those that earlier cells started."""
-    if not _get_value().startswith(b"/"):  # A cell has cleared the environment.
+    if not get_variable(_VARIABLE_NAME).startswith(b"/"):  # A cell has cleared the environment.
         export_force_id_path()
-    path, process_id = Path(os.fsdecode(_get_value())), os.getpid()
+    path, process_id = Path(os.fsdecode(get_variable(_VARIABLE_NAME))), os.getpid()
     with suspend_tracing():
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(force_id)
@@ -45,20 +47,20 @@ def share_force_id(force_id: bytes) -> Iterator[None]:
 
 def get_shared_force_id() -> bytes:
     """Return the `force_id` of the work that an ancestor process is running, or b"" if none is forced."""
-    if not (value := _get_value()).startswith(b"/"):
+    if not (value := get_variable(_VARIABLE_NAME)).startswith(b"/"):
         return bytes.fromhex(value.decode())
     with suspend_tracing(), contextlib.suppress(OSError):
         return Path(os.fsdecode(value)).read_bytes()
     return b""
 
 
-def _get_value() -> bytes:
-    value: bytes = vars(os.environb)["_data"].get(_VARIABLE_NAME, b"")
+def get_variable(name: bytes) -> bytes:
+    value: bytes = vars(os.environb)["_data"].get(name, b"")
     return value
 
 
-def _export_value(value: bytes) -> None:
+def export_variable(name: bytes, value: bytes) -> None:
     """This bypasses the hooks of `os.environ`, because the variable is no input or setting of the work."""
-    if value != _get_value():
-        vars(os.environb)["_data"][_VARIABLE_NAME] = value
-        os.putenv(_VARIABLE_NAME, value)
+    if value != get_variable(name):
+        vars(os.environb)["_data"][name] = value
+        os.putenv(name, value)

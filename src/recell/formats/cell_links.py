@@ -15,8 +15,13 @@ _LINKS_TAG = b"\xc1recell links\x00\x00\x00"
 # A stored content as a pickled or MessagePack byte string, and as hexadecimal JSON text.
 _BINARY_CONTENT = re.compile(rb"\x29(?<=[C\xc4].)(?=(\x01.{38}\x00\x00))", re.DOTALL)
 _HEXADECIMAL_CONTENT = re.compile(rb'"(01[0-9a-f]{80})"')
-# A match of `find_pickled_contents` spans one byte more.
-SCAN_OVERLAP = 42
+# Pickle protocols 1 and 2 write bytes as Latin-1 characters in UTF-8, and protocol 0 with escapes.
+_UTF8_CONTENT = re.compile(
+    rb"(?:X[\x29-\x52]\0\0\0|\xc3\x84\x29)(?=(\x01(?:[\0-\x7f]|[\xc2\xc3][\x80-\xbf]){38}\0\0))"
+)
+_ESCAPED_CONTENT = re.compile(rb"(?:V|\xc4\x29)(?=(\x01(?:[^\\]|\\u00[0-9a-f]{2}){38}(?:\\u0000){2}))")
+# A match of `find_pickled_contents` spans at most one byte more.
+SCAN_OVERLAP = 242
 
 
 class _Group(msgspec.Struct):
@@ -65,8 +70,11 @@ def list_legacy_variables(frames: Sequence[Buffer]) -> list[Content]:
 
 
 def find_pickled_contents(frame: Buffer) -> list[Content]:
-    """Return a superset of the stored contents of the Refs in `frame`, for pickle protocols from 3."""
-    return _BINARY_CONTENT.findall(bytes(frame))
+    """Return a superset of the stored contents of the Refs in the pickles in `frame`."""
+    data = bytes(frame)
+    texts = [item.decode() for item in _UTF8_CONTENT.findall(data)]
+    texts += [item.decode("raw_unicode_escape") for item in _ESCAPED_CONTENT.findall(data)]
+    return [*_BINARY_CONTENT.findall(data), *(text.encode("latin-1") for text in texts)]
 
 
 def _decode_cell_record(frames: Sequence[Buffer]) -> _CellRecord:

@@ -58,6 +58,10 @@ class StorageFullError(ClusterError):
     """A store node has no disk space for a write."""
 
 
+class QuotaExceededError(ClusterError):
+    """The caller's checkpoints reference more bytes than the caller's quota."""
+
+
 class SessionExpiredError(ClusterError):
     """The session is unregistered or below the GC horizon, and must reconfirm what it holds."""
 

@@ -15,6 +15,7 @@ from recell.client.dask import integration
 from recell.client.failed_searches import iterate_failed_searches
 from recell.client.task_log import TaskLog
 from recell.execution.force_ids import export_force_id_path, share_force_id
+from recell.execution.subprocess_tasks import export_parent_work, take_reported_tables
 from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.entry import Entry
@@ -147,6 +148,7 @@ class CellRecorder:
         self._session = session = sequence.session
         self._shell = shell
         export_force_id_path()  # A replay can start a process before any cell executes.
+        export_parent_work(session.config.cluster_id, session.namespace)
         self._running_tasks: list[TaskLog] = []
         self._live_bindings = weakref.WeakSet[Binding]()
         shell.is_bound = lambda name: name in sequence.state.bindings
@@ -199,6 +201,7 @@ class CellRecorder:
             assumptions, self._sequence.state, observations
         )
         self.prepare_process()
+        export_parent_work(self._session.config.cluster_id, self._session.namespace)
         origins = [step.origin for step in self._sequence.steps]
         update_url_context(
             (subject for origin in origins for subject in origin.record.import_inputs),
@@ -385,6 +388,8 @@ class CellRecorder:
         if error is not None or any(message.type == "error" for message in messages):
             capture.record.volatile_reasons.insert(0, EXCEPTION_REASON)
         capture.record.volatile_reasons += self.interpreter.replayer.list_volatile_reasons(capture.record)
+        if capture.record.volatile_reasons:
+            cell.tasks.subprocess_tables += take_reported_tables()
         reasons = [
             item for item in capture.record.volatile_reasons if item.kind is not VolatileKind.UNSAVED_VARIABLE
         ]
@@ -433,7 +438,7 @@ class CellRecorder:
             )
             if cell.forced_execution:
                 cell.forced_execution.finish_execution(record.has_volatile_kind(VolatileKind.EXCEPTION))
-        if cell is not None and (cell.tasks.batches or cell.tasks.pickled_contents):
+        if cell is not None and cell.tasks.has_results():
             summary = cell.tasks.summarize(trees)
             observations = merge_observations(capture.trace, summary.observations, summary.effects, cell.view)
             if recreated := cell.tasks.written_files.list_recreated_inputs():

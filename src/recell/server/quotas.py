@@ -25,14 +25,13 @@ from recell.cluster.limits import (
     Limits,
     LimitsRecord,
     LimitsUpdate,
-    QuotaExceededError,
 )
 from recell.cluster.replication.primary import SMALL_UPLOAD_SIZE
-from recell.cluster.store_messages import PUT_BLOBS
+from recell.cluster.store_messages import PUT_BLOBS, PutBlobsRequest
 from recell.cluster.store_service import StoreService
 from recell.execution.protocol import SUBMIT, SubmitRequest
 from recell.formats.blob import Blob
-from recell.formats.errors import ClusterUnavailableError, InvalidInputError, RecellError
+from recell.formats.errors import ClusterUnavailableError, InvalidInputError, QuotaExceededError, RecellError
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 
@@ -60,7 +59,7 @@ class QuotaService:
         server.register(messages.UPDATE_LIMITS, self._update_limits, ["admin"])
         server.set_precondition(SUBMIT, self._check_submission)
         server.set_precondition(ADMIT_IMPORT, lambda request, peer: self._check_quota(peer))
-        server.set_precondition(PUT_BLOBS, lambda request, peer: self._check_upload(request.blobs, peer))
+        server.set_precondition(PUT_BLOBS, self._check_blob_request)
         # The primaries receive the blobs of these under this node's identity.
         server.set_precondition(COMMIT, lambda request, peer: self._check_upload(request.blobs, peer))
         server.set_precondition(RUN_EXCHANGE, self._check_exchange)
@@ -85,7 +84,12 @@ class QuotaService:
     def _check_forwarded_request(self, request: tuple[str, str, msgspec.Raw], peer: Connection) -> None:
         _, method_name, body = request
         if self._refusals and method_name == PUT_BLOBS.name:
-            self._check_upload(PUT_BLOBS.decode_request(memoryview(body)).blobs, peer)
+            self._check_blob_request(PUT_BLOBS.decode_request(memoryview(body)), peer)
+
+    def _check_blob_request(self, request: PutBlobsRequest, peer: Connection) -> None:
+        """A task was checked against its submitter's quota, and uploads with its worker's credential."""
+        if not request.is_for_task:
+            self._check_upload(request.blobs, peer)
 
     def _check_upload(self, blobs: Iterable[Blob], peer: Connection) -> None:
         """A run whose results are all saved must be able to store its checkpoint."""

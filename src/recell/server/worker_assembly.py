@@ -14,6 +14,7 @@ async def add_worker_services(
     services: ServiceGroup, config: ClusterConfig, node: NodeConfig, get_status: Callable[[], NodeStatus]
 ) -> None:
     store = services.add(StoreClient(config))
+    store.is_for_tasks = True
     store.start_watching()
     services.add(
         Worker(

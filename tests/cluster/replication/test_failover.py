@@ -243,6 +243,25 @@ async def test_removing_both_lost_replicas_makes_their_partitions_available():
 
 
 @simulated
+async def test_removed_host_does_not_evict_the_node_that_has_its_id():
+    async with SimulatedCluster() as cluster:
+        data = await StoredData(cluster, await cluster.connect_client()).write()
+        await asyncio.sleep(5)
+        (removed := cluster.nodes["store-1"]).crash()
+        replacement = cluster.nodes["store-1"] = SimulatedNode(
+            cluster, "store-1", "store-1", host="replacement"
+        )
+        await cluster.recover()
+        expected = replacement.store.placement.members["store-1"]
+        removed.start()
+        await wait_until(lambda: cluster.service_failures)
+        assert "is running at replacement:1" in str(cluster.service_failures.pop())
+        removed.crash()
+        assert cluster.nodes["store-0"].store.placement.members["store-1"] == expected
+        await data.verify()
+
+
+@simulated
 async def test_process_exits_when_another_takes_its_node_id():
     async with SimulatedCluster() as cluster:
         data = await StoredData(cluster, await cluster.connect_client()).write()

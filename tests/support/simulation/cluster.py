@@ -240,4 +240,6 @@ class SimulatedCluster:
                 and all(n.store.placement == placement and n.store.get_metrics()["ready"] for n in running)
             )
 
-        await wait_until(is_stable, timeout=120)
+        # A node that was slow repeatedly stays out for its whole probation, which the map states.
+        probation_duration = max((item.duration for item in self.placement.probations.values()), default=0)
+        await wait_until(is_stable, timeout=120 + probation_duration)

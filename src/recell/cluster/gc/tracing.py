@@ -14,6 +14,7 @@ from recell.cluster.gc.mark_log import MARKS_PER_CHUNK, MarkChunk, decode_chunk
 from recell.cluster.gc.marks import Mark, MarkValue, make_blob_marks, make_reference_marks
 from recell.cluster.gc.messages import Purpose
 from recell.cluster.gc.traversal import PartitionState, Traversal
+from recell.cluster.imports import exclude_attached
 from recell.cluster.reachability import scan_legacy_values
 from recell.cluster.replication.entry_lists import make_retired_key
 from recell.cluster.replication.records import decode_records
@@ -101,9 +102,8 @@ class Tracer:
 
     def mark_references(self, value: MarkValue, entry_lists: Iterable[tuple[Key, list[Entry]]]) -> None:
         new_marks = []
-        tag = marks.OPTIONAL_BLOB if self._traversal.plan.has_attached_imports else self._blob_tag
         for key, entries in entry_lists:
-            blob_tag = marks.OPTIONAL_BLOB if key[0] in _OPTIONAL_KINDS else tag
+            blob_tag = marks.OPTIONAL_BLOB if key[0] in _OPTIONAL_KINDS else self._blob_tag
             if not entries and key[0] not in _OPTIONAL_KINDS:
                 # An invalidation is remembered while a record names the entry, so nothing republishes it.
                 new_marks.append(marks.ENTRY + make_retired_key(key))
@@ -182,6 +182,8 @@ class Tracer:
             for blob in filter(None, await self._store.client.get_blobs(absent)):
                 children[blob.digest], sizes[blob.digest] = blob.children, get_record_size(blob)
             missing = [digest for digest in absent if digest not in children]
+            if tag == marks.BLOB and self._traversal.plan.has_attached_imports:
+                missing = await exclude_attached(self._store.client, missing)
             self._defer_marks(value, [tag + digest for digest in missing])
             if tag == marks.BLOB:
                 await self._store.record_losses(missing)

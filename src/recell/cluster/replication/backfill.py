@@ -105,6 +105,7 @@ class Backfill:
             if kind == StreamKind.RECORDS:
                 await self._reconciler.reconcile_records(names, will_reveal=False)
             else:
+                await self._reconciler.reconcile_use_times(names)  # A copy gets the present time.
                 try:
                     await self._reconciler.reconcile_blobs(names, is_backfill=True)
                 except BlobUnreachableError as error:

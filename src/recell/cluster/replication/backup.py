@@ -8,6 +8,7 @@ import sys
 from collections.abc import Mapping
 from typing import TypeVar
 
+from recell.cluster.gc.use_times import TIME_RESOLUTION
 from recell.cluster.placement import NodeId, ObjectName
 from recell.cluster.replication import messages
 from recell.cluster.replication.disk_marks import DiskMarks
@@ -37,7 +38,8 @@ class _StreamState:
 
 def scan_versions(engine: StorageEngine, prefixes: range, request: ScanRequest) -> dict[ObjectName, bytes]:
     if request.kind == StreamKind.BLOBS:
-        versions = dict.fromkeys(engine.scan_digests(prefixes, request.after, request.limit), b"")
+        locations = engine.scan_locations(prefixes, request.after, request.limit).items()
+        versions = {digest: (item.use_time // TIME_RESOLUTION).to_bytes(3) for digest, item in locations}
         if corrupt_digests := engine.scan_corrupt_digests(prefixes, request.after, request.limit):
             # No other node has this version, so the backfill reconciles the blob.
             versions |= dict.fromkeys(corrupt_digests, engine.disk_id.encode())
@@ -74,6 +76,7 @@ class Backup:
         server.register(messages.WRITE, self._receive_batch, messages.PEER_ROLES)
         server.register(messages.READ_RECORDS, self._read_records, messages.PEER_ROLES)
         server.register(messages.FIND_MISSING, self._find_missing, messages.PEER_ROLES)
+        server.register(messages.READ_USE_TIMES, self._read_use_times, messages.PEER_ROLES)
         server.register(messages.FIND_CORRUPT, self._find_corrupt, messages.PEER_ROLES)
         server.register(messages.READ_BLOBS, self._read_blobs, messages.PEER_ROLES)
         server.register(
@@ -166,6 +169,11 @@ class Backup:
         await self._storage.prefetch_rows(request.names)
         await self._fence_partitions(request)
         return self._engine.find_missing(request.names)
+
+    async def _read_use_times(self, request: ReadRequest, peer: Connection) -> dict[Digest, int]:
+        await self._storage.prefetch_rows(request.names)
+        await self._fence_partitions(request)
+        return self._engine.get_use_times(request.names)
 
     async def _find_corrupt(self, request: ReadRequest, peer: Connection) -> list[Digest]:
         await self._fence_partitions(request)

@@ -12,7 +12,7 @@ from recell.cluster.replication.controller import HEARTBEAT_INTERVAL
 from recell.cluster.replication.disk_generation import DiskGeneration
 from recell.cluster.replication.election import Election
 from recell.cluster.replication.maintenance import MaintenanceWindow
-from recell.cluster.replication.messages import Heartbeat, Latencies
+from recell.cluster.replication.messages import PROBE, Heartbeat, Latencies
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.stop_marks import StopMarks
 from recell.cluster.replication.tracker import PlacementTracker
@@ -20,6 +20,7 @@ from recell.formats.errors import ClusterError, ClusterUnavailableError, RecellE
 from recell.storage.engine import StorageEngine
 
 _RETRY_DELAY = 0.1
+_PROBE_TIMEOUT = 5.0
 _REPORT_INTERVAL = 5.0
 
 _logger = logging.getLogger(__name__)
@@ -27,6 +28,24 @@ _logger = logging.getLogger(__name__)
 
 class NodeReplacedError(ClusterError):
     """The placement map no longer lists this process as its node."""
+
+
+async def check_id_is_vacant(tracker: PlacementTracker, peers: Peers, generation: DiskGeneration) -> None:
+    """Raise NodeReplacedError if this node's disk was replaced by that of a process which still runs.
+
+    Earlier releases gave the id of a removed host to a new one. A node with an unused disk may take any id.
+    """
+    if not generation.durable_value:
+        return
+    with contextlib.suppress(ClusterUnavailableError):
+        await tracker.refresh()
+        own, listed = tracker.member, tracker.placement.members.get(tracker.node_id)
+        if listed and listed.is_up and listed.disk_id != own.disk_id and listed.address != own.address:
+            await peers.connections.call(listed.address, PROBE, None, _PROBE_TIMEOUT)
+            raise NodeReplacedError(
+                f"Store node {tracker.node_id} is running at {listed.address} with another disk; "
+                "disable the service on this host, or stop that node first"
+            )
 
 
 async def send_heartbeats(

@@ -160,13 +160,14 @@ class HeartbeatReply(msgspec.Struct, array_like=True):
 WRITE = Method("replica.write", WriteBatch, WriteReceipt)
 READ_RECORDS = Method("replica.read_records", ReadRequest, list[Record | None])
 FIND_MISSING = Method("replica.find_missing", ReadRequest, list[Digest])
+READ_USE_TIMES = Method("replica.read_use_times", ReadRequest, dict[Digest, int])
 # Returns the digests whose copies the receiver has dropped as corrupt.
 FIND_CORRUPT = Method("replica.find_corrupt", ReadRequest, list[Digest])
 # Answers a non-empty prefix of the digests.
 READ_BLOBS = Method("replica.read_blobs", ReadRequest, list[Blob | None])
 # The same without a fence, for an evicted node, which keeps the blobs of its target partitions.
 READ_RETAINED_BLOBS = Method("replica.read_retained_blobs", list[Digest], list[Blob | None])
-# Returns sorted names, each with its record version. Intact blobs have an empty version.
+# Returns sorted names, each with its record version. That of an intact blob is the hour of its last use.
 SCAN = Method("replica.scan", ScanRequest, dict[ObjectName, bytes])
 # Returns the concatenated names on which the receiver may differ from `Partition.base`, or None if unknown.
 LIST_WRITES: Method[ScanRequest, bytes | None] = Method("replica.list_writes", ScanRequest, bytes | None)

@@ -10,6 +10,7 @@ import functools
 from collections.abc import Sequence
 
 from recell.cluster.concurrency import run_concurrently
+from recell.cluster.gc.use_times import TIME_RESOLUTION
 from recell.cluster.placement import Member, NodeId, ObjectName, Partition
 from recell.cluster.replication import messages
 from recell.cluster.replication.messages import ReadRequest, StreamKind
@@ -96,6 +97,23 @@ class Reconciler:
         for group, absent_digests in zip(groups, absent, strict=True):
             await self._confirm_absence(group, absent_digests)
         return [digest for absent_digests in absent for digest in absent_digests]
+
+    async def reconcile_use_times(self, digests: Sequence[Digest]) -> None:
+        """Record a use of each blob of which a replica has missed one, since GC asks only the primary."""
+        await self._storage.prefetch_rows(digests)
+        for group in self._group_names(digests):
+            request = ReadRequest(group.version, group.names)
+            responses = await run_concurrently(
+                self._peers.call(node_id, messages.READ_USE_TIMES, request)
+                for node_id in group.partition.backups
+            )
+            self._tracker.check_primary(group.indexes, group.version)
+            copies = [self._engine.get_use_times(group.names), *responses]
+            times = {name: [copy[name] for copy in copies if name in copy] for name in group.names}
+            outdated = [
+                name for name, items in times.items() if items and max(items) - min(items) > TIME_RESOLUTION
+            ]
+            self._replicator.write_use_times(StreamKind.BLOBS, outdated)
 
     async def fetch_blobs(
         self, digests: Sequence[Digest], *, reads_evicted: bool

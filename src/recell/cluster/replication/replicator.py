@@ -88,11 +88,15 @@ class Replicator:
         engine, placement = self._storage.engine, self._tracker.placement
         if kind == StreamKind.BLOBS:
             engine.touch_blobs(names)
+            missed_digests = []  # By a holder that is down, which gets their times when it returns.
             for digest, index in zip(names, placement.get_indexes(names), strict=True):
+                if placement.partitions[index].has_absent_holder:
+                    missed_digests.append(digest)
                 for node_id in placement.partitions[index].backups:
                     pending = self._open_batch(node_id, kind)
                     pending.batch.used_digests.append(digest)
                     pending.byte_count += DIGEST_SIZE
+            self._recent_writes.add_names(kind, missed_digests, (placement.version, self._write_number))
             return
         committed = set(names).difference(self._uncommitted)
         # With a new version, a replica that is down receives the record, and so the time, when it returns.

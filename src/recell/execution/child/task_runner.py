@@ -29,6 +29,7 @@ from recell.execution.child.random_use import RandomUseDetector
 from recell.execution.child.worker_store import WorkerStore
 from recell.execution.force_ids import export_task_force_id
 from recell.execution.messages import TaskGroup
+from recell.execution.subprocess_tasks import export_parent_work, take_reported_tables
 from recell.execution.task_context import TaskContext, set_task_context
 from recell.fingerprint.files import set_file_resolver
 from recell.fingerprint.locators import restored_roots
@@ -39,6 +40,7 @@ from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.entry import NONDETERMINISTIC
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.merkle import build_tree
+from recell.formats.task_tree import encode_task_tree
 from recell.tracing.environment.job_exports import apply_job_exports
 from recell.tracing.environment.programs import POOL_PROCESS
 from recell.tracing.environment.script_arguments import observe_serialized_arguments
@@ -145,6 +147,7 @@ class TaskRunner:
         )
         context.force_id = group.force_id
         export_task_force_id(group.force_id)
+        export_parent_work("", group.view.namespace)
         set_task_context(context)
         values: list[Any] = []
         keywords: dict[str, Any] = {}
@@ -192,9 +195,13 @@ class TaskRunner:
             self._save_result(serialized, record)
             for finalize in context.finalizers:
                 finalize()
+            if tracer.log and tracer.log.connections and (tables := take_reported_tables()):
+                tables[0].subtrees += filter(None, [context.task_tree])
+                (context.task_tree,) = self._store.put([encode_task_tree(tables)])
             self._frame_readers.update_observations(details.observations, tracer.log, group.globals_digest)
         except BaseException as error:
             self._frame_readers.stop_detection()
+            take_reported_tables()  # They are not those of the next task.
             self.is_reusable = not isinstance(error, RecellError | MemoryError)
             details.missing_digests = _find_missing_digests(error)
             if not details.missing_digests:

@@ -1,11 +1,6 @@
-"""A script that is over its quota gets a plain ClusterError, not the documented QuotaExceededError.
+"""A script that was over its quota got a plain ClusterError, because it had not imported QuotaExceededError.
 
-Symptom: the type of the exception is `ClusterError`, so a pipeline cannot tell a quota from any other fault of the
-  cluster. `recell.QuotaExceededError` does not exist either.
-Trigger: plain use.
-Cause (verified by the control): rpc/errors.py, `decode_error`, rebuilds only classes that the process has imported, and no
-  client module imports cluster/limits.py. The product's test imports it itself.
---control imports the module that defines the class first.
+--control imports the class first.
 """
 
 import time

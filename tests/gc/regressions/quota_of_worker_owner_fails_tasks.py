@@ -1,12 +1,7 @@
-"""A user who goes over the quota makes the workers that run under that user's credential fail every large result.
+"""A user who went over the quota made the workers under that user's credential fail every result of 1 MiB or more.
 
-Symptom: Bob, who has no quota, runs a map on a worker that Alice started. It fails with Alice's QuotaExceededError.
-  With --submitted, Alice's own tasks, which were running before she went over the quota, fail and are not saved.
-Trigger: plain use. `recell workers slurm` and `recell node FILE` start workers with a user's cluster file, and by
-  default they run colleagues' tasks too (docs/cluster.md). A result, or a batch of results, has 1 MiB or more.
-Cause (read from the code; the error text names Alice): server/quotas.py, `_check_upload` and `_check_quota`, judge
-  PUT_BLOBS by `peer.identity`. For a task's result that is the worker's credential, not the submitter's.
---control sets a quota that Alice does not exceed.
+Bob, who has no quota, runs a map on a worker that Alice started. With --submitted, the tasks are Alice's own, and
+were running before she went over the quota. --control sets a quota that Alice does not exceed.
 """
 
 # cases: default --submitted

@@ -25,7 +25,6 @@ from recell.formats.errors import SerializationError
 
 _CALL = re.compile(r"(?<![\w.])(\w+)\(")
 _CONTAINER_TYPES = frozenset({dict, list, tuple})
-_MAX_DEPTH = 3
 
 # The scope and the name of each function that the arguments of the running task have bound.
 _bindings: list[tuple[dict[str, Any], str]] = []
@@ -95,9 +94,10 @@ def raise_unavailable(message: str, /, *arguments: object, **keywords: object) -
 
 
 def _list_strings(values: Sequence[Any]) -> list[str]:
-    """Return the strings with a parenthesis among `values`, and in their containers down to _MAX_DEPTH."""
+    """Return the strings with a parenthesis among `values`, and in their containers."""
     strings: list[str] = []
-    for _ in range(_MAX_DEPTH + 1):
+    visited_ids: set[int] = set()
+    while values:
         classes = set(map(type, values))
         if str in classes:
             strings += [value for value in values if type(value) is str and "(" in value]
@@ -105,7 +105,11 @@ def _list_strings(values: Sequence[Any]) -> list[str]:
             break
         is_container = map(_CONTAINER_TYPES.__contains__, map(type, values))
         containers = list(itertools.compress(values, is_container))
-        values = gc.get_referents(*dict(zip(iterate_ids(containers), containers, strict=True)).values())
+        unvisited = dict(zip(iterate_ids(containers), containers, strict=True))
+        for key in visited_ids.intersection(unvisited):
+            del unvisited[key]
+        visited_ids.update(unvisited)
+        values = gc.get_referents(*unvisited.values())
     return strings
 
 

@@ -41,6 +41,7 @@ from recell.notebook.libraries.library_functions import (
     list_dispatchers,
     list_held_function_names,
 )
+from recell.notebook.variables.value_description import is_namespace
 from recell.tracing.library_state.containers import get_attribute_dict
 from recell.tracing.library_state.nodes import ATOM_TYPES
 from recell.tracing.library_state.owners import find_defining_package, get_class_package
@@ -49,10 +50,6 @@ from recell.tracing.scope import suspend_tracing
 
 FUNCTION_EVENTS = ("object.__getattr__", "object.__setattr__", "object.__delattr__")
 FUNCTION_FIELDS = ("__code__", "__defaults__", "__kwdefaults__")
-
-# Bounds of the copy of one part.
-_MAX_DEPTH = 4
-_MAX_LEVEL_SIZE = 100_000
 
 
 class _Snapshot(NamedTuple):
@@ -298,8 +295,12 @@ def _read_deeply(roots: Iterable[object]) -> list[Any]:
     """Return `roots`, the data that they reference, level by level, and the bytes of the arrays among it."""
     level: list[Any] = list(roots)
     items, array_type = level.copy(), getattr(sys.modules.get("numpy"), "ndarray", None)
-    for _ in range(_MAX_DEPTH):
-        parents = list(itertools.compress(level, map(_holds_data.__getitem__, map(type, level))))
+    visited_ids: set[int] = set()  # `items` keeps their objects alive.
+    while level:
+        holders = itertools.compress(level, map(_holds_data.__getitem__, map(type, level)))
+        unvisited = {id(item): item for item in holders if id(item) not in visited_ids}
+        visited_ids.update(unvisited)
+        parents = list(itertools.filterfalse(is_namespace, unvisited.values()))
         for parent in parents:
             if type(parent).__dictoffset__:
                 # The first access to `__dict__` makes it the referent in place of the attributes.
@@ -311,7 +312,6 @@ def _read_deeply(roots: Iterable[object]) -> list[Any]:
                 level += _list_mutable_entries(parent)
             elif type(parent) is array_type and parent.flags.writeable:
                 items.append(parent.tobytes())
-        del level[_MAX_LEVEL_SIZE:]
         items += level
     return items
 

@@ -15,9 +15,7 @@ from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 from recell.tracing.library_state.containers import get_attribute_dict
 
 _DISPATCHER_CODE = functools.singledispatch(len).__code__  # type: ignore[attr-defined]
-# Bounds of the search for functions in variables.
-_MAX_DEPTH = 4
-_MAX_CONTAINER_SIZE = 1000
+_HOLDER_TYPES = frozenset({dict, frozenset, functools.partial, list, set, tuple})
 
 
 @functools.lru_cache(maxsize=1)
@@ -47,9 +45,10 @@ def list_caller_names(cache: Any) -> set[str]:
 
 
 def list_held_function_names(values: list[Any]) -> set[str]:
-    """Return the names of the library functions among `values`, and in small containers and partials."""
+    """Return the names of the library functions among `values`, and in their containers and partials."""
     names: set[str] = set()
-    for _ in range(_MAX_DEPTH):
+    visited_ids: set[int] = set()
+    while values:
         functions = (
             item
             for item in values
@@ -58,12 +57,11 @@ def list_held_function_names(values: list[Any]) -> set[str]:
         )
         names.update(getattr(item, "__name__", "") for item in functions)
         holders = {
-            id(item): item
-            for item in values
-            if type(item) is functools.partial
-            or (type(item) in (dict, list, set, tuple) and len(item) <= _MAX_CONTAINER_SIZE)
+            id(item): item for item in values if type(item) in _HOLDER_TYPES and id(item) not in visited_ids
         }
-        values = gc.get_referents(*holders.values())[: 10 * _MAX_CONTAINER_SIZE]
+        visited_ids.update(holders)
+        # The garbage collector tracks every function, and every container that leads to one.
+        values = list(filter(gc.is_tracked, gc.get_referents(*holders.values())))
     return names
 
 

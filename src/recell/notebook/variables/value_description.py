@@ -227,7 +227,7 @@ def search_references(
     while level:
         classes = set(filter(_is_searched_type, set(map(type, level))))
         items = itertools.compress(level, map(classes.__contains__, map(type, level)))
-        unvisited = {id(item): item for item in items if id(item) not in visited and not _is_namespace(item)}
+        unvisited = {id(item): item for item in items if id(item) not in visited and not is_namespace(item)}
         visited |= unvisited
         level = []
         for item in unvisited.values():
@@ -261,7 +261,8 @@ def _is_searched_type(cls: type) -> bool:
     return get_package(cls.__module__) not in _ENGINE_PACKAGES
 
 
-def _is_namespace(item: Any) -> bool:
+def is_namespace(item: Any) -> bool:
+    """Return whether `item` holds the globals of a module, which lead to the whole heap."""
     return type(item) is dict and ("__builtins__" in item or item is vars(builtins))
 
 

@@ -100,7 +100,7 @@ def find_variable_subjects(commands: Sequence[list[str]], read_paths: Iterable[s
         for path in read_paths
     )
     other_subjects = find_referenced_variables(
-        block for path in programs | read_paths for block in _read_text_blocks(path)
+        block for path in programs | read_paths for block in read_text_blocks(path)
     )
     for program, *arguments in commands:
         name = os.path.basename(program)
@@ -141,7 +141,7 @@ def is_text(data: bytes | bytearray) -> bool:
     return b"\0" not in data[:_HEAD_SIZE]
 
 
-def _read_text_blocks(path: str) -> Iterator[bytes]:
+def read_text_blocks(path: str) -> Iterator[bytes]:
     """Yield the file `path` in blocks that end with a line, or nothing if it is not a regular text file."""
     with contextlib.suppress(OSError):
         if not os.path.isfile(path):

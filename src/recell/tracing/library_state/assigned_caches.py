@@ -4,10 +4,10 @@ import functools
 import inspect
 import sys
 import tempfile
-from collections import defaultdict
-from collections.abc import Iterator, Sequence, Set
+from collections import defaultdict, deque
+from collections.abc import Iterator, Set
 from types import ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 from recell.fingerprint.attribute_names import PARAMETER
 from recell.fingerprint.modules import is_user_module
@@ -30,8 +30,17 @@ from recell.tracing.library_state.named_changes import user_names
 from recell.tracing.library_state.nodes import is_literal
 from recell.tracing.library_state.owners import get_class_module
 
+
+class _Attribute(NamedTuple):
+    """A global or an imported module has no `owner` and no `name`."""
+
+    owner: Any
+    name: str
+    value: Any
+
+
 _Path = tuple[str, ...]
-_MAX_ALIAS_DEPTH = 3
+_Aliases = dict[str, dict[object, _Attribute]]
 
 
 def list_assigned_caches(packages: Set[str]) -> list[Setting]:
@@ -46,49 +55,75 @@ def list_assigned_caches(packages: Set[str]) -> list[Setting]:
         map(packages.isdisjoint, map(list_caching_packages, user_names.accessed))
     ):
         return []
-    paths, reflected_paths, mutated_paths = _expand_paths()
-    for path in paths if stores_attributes else ():
-        for owner, (module_name, keys) in _iterate_owners(path, packages):
-            for name, value in _list_stored_attributes(owner, path in reflected_paths):
-                settings[module_name, (*keys, name)] = value
-                required_settings[module_name, (*keys, name)] = name
-    for *owner_path, name in mutated_paths:
-        is_candidate = owner_path and not packages.isdisjoint(list_caching_packages(name))
-        for owner, (module_name, keys) in _iterate_owners(owner_path, packages) if is_candidate else ():
-            container = getattr(owner, "__dict__", {}).get(name) if is_cache(owner, name) else None
-            is_tracked = f"{module_name}:{name}" in TRACKED_ELSEWHERE
-            for key, value in () if is_tracked else _list_items(container):
-                settings[module_name, (*keys, name, key)] = value
-                required_settings[module_name, (*keys, name, key)] = name
+    aliases = _resolve_aliases()
+    for path in user_names.paths if stores_attributes else ():
+        for _, _, owner in _iterate_attributes(path, aliases):
+            if address := _find_caching_address(owner, packages):
+                module_name, keys = address
+                for name, value in _list_stored_attributes(owner, path in user_names.reflected_paths):
+                    settings[module_name, (*keys, name)] = value
+                    required_settings[module_name, (*keys, name)] = name
+    for path in _list_mutated_paths():
+        is_candidate = len(path) == 1 or not packages.isdisjoint(list_caching_packages(path[-1]))
+        for owner, name, _ in _iterate_attributes(path, aliases) if is_candidate else ():
+            if name and is_cache(owner, name) and (address := _find_caching_address(owner, packages)):
+                module_name, keys = address
+                is_tracked = f"{module_name}:{name}" in TRACKED_ELSEWHERE
+                for key, value in () if is_tracked else _list_items(getattr(owner, "__dict__", {}).get(name)):
+                    settings[module_name, (*keys, name, key)] = value
+                    required_settings[module_name, (*keys, name, key)] = name
     unwatched_settings.update(settings)
     return [(*key, value, None) for key, value in sorted(settings.items(), key=lambda item: repr(item[0]))]
 
 
-def _expand_paths() -> tuple[set[_Path], ...]:
-    """Return all paths of user code, the reflected ones, and those whose items it may store."""
-    targets: defaultdict[str, list[_Path]] = defaultdict(list)
-    for variable, path in user_names.bindings:
-        targets[variable].append(path)
-
-    def resolve_aliases(paths: set[_Path]) -> set[_Path]:
-        for _ in range(_MAX_ALIAS_DEPTH):
-            paths = paths | {(*target, *path[1:]) for path in paths for target in targets.get(path[0], ())}
-        return paths
-
+def _list_mutated_paths() -> set[_Path]:
+    """Return the paths of user code whose items it may store."""
     roots = user_names.mutated_roots
-    mutated_paths = {path for path in user_names.paths if path[-1] in user_names.mutated}
-    mutated_paths |= user_names.paths if PARAMETER in roots else {(root,) for root in roots}
-    return tuple(map(resolve_aliases, (user_names.paths, user_names.reflected_paths, mutated_paths)))
+    paths = {path for path in user_names.paths if path[-1] in user_names.mutated}
+    return paths | (user_names.paths if PARAMETER in roots else {(root,) for root in roots})
 
 
-def _iterate_owners(path: Sequence[str], packages: Set[str]) -> Iterator[tuple[Any, tuple[str, _Path]]]:
-    """Yield each object of the audited `packages` that `path` may denote, with its address."""
-    for owner in _iterate_roots(path[0]):
-        for name in path[1:]:
-            owner = inspect.getattr_static(owner, name, None)
-        if (list_cache_names(owner) or _list_astropy_options(owner)) and (address := _find_address(owner)):
-            package = get_package(address[0])
-            yield from [(owner, address)] if package in packages and is_audited(package) else ()
+def _resolve_aliases() -> _Aliases:
+    """Return what the bindings of user code, in chains of any length, may assign to each variable.
+
+    A chain has each binding once, so `node = node.next` does not traverse the user's data.
+    """
+    bindings_by_root = defaultdict[str, list[tuple[str, _Path]]](list)
+    for binding in user_names.bindings:
+        bindings_by_root[binding[1][0]].append(binding)
+    aliases: _Aliases = defaultdict(dict)
+    pending = deque(
+        (name, root, frozenset[object]()) for name in bindings_by_root for root in _iterate_roots(name)
+    )
+    while pending:
+        name, source, chain = pending.popleft()
+        for variable, path in (item for item in bindings_by_root.get(name, ()) if item not in chain):
+            target = _follow_names(source, path[1:])
+            key = id(target.owner), target.name, id(target.value)
+            if target.value is not None and key not in aliases[variable]:
+                aliases[variable][key] = target
+                pending.append((variable, target, chain | {(variable, path)}))
+    return aliases
+
+
+def _iterate_attributes(path: _Path, aliases: _Aliases) -> Iterator[_Attribute]:
+    """Yield each attribute that `path` may denote."""
+    for root in (*_iterate_roots(path[0]), *aliases.get(path[0], {}).values()):
+        yield _follow_names(root, path[1:])
+
+
+def _follow_names(attribute: _Attribute, names: _Path) -> _Attribute:
+    for name in names:
+        attribute = _Attribute(attribute.value, name, inspect.getattr_static(attribute.value, name, None))
+    return attribute
+
+
+def _find_caching_address(owner: object, packages: Set[str]) -> tuple[str, _Path] | None:
+    """Return the address of `owner`, if it is in the audited `packages` and has unwatched attributes."""
+    if (list_cache_names(owner) or _list_astropy_options(owner)) and (address := _find_address(owner)):
+        package = get_package(address[0])
+        return address if package in packages and is_audited(package) else None
+    return None
 
 
 def _list_stored_attributes(owner: Any, is_reflected: bool) -> list[tuple[str, Any]]:
@@ -117,12 +152,13 @@ def _list_items(container: object) -> list[tuple[Any, Any]]:
     return items if is_addressable else [(ALL_ITEMS, Unsendable)]
 
 
-def _iterate_roots(name: str) -> Iterator[object]:
+def _iterate_roots(name: str) -> Iterator[_Attribute]:
     """Yield the objects that the global `name` has in user modules, or that an import of it would have."""
-    yield sys.modules.get(name)
+    if (module := sys.modules.get(name)) is not None:
+        yield _Attribute(None, "", module)
     for module_name in _list_user_modules(len(sys.modules)):
         if (value := dict.get(getattr(sys.modules.get(module_name), "__dict__", {}), name)) is not None:
-            yield value
+            yield _Attribute(None, "", value)
 
 
 @functools.lru_cache(maxsize=1)

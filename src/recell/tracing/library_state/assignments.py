@@ -44,7 +44,6 @@ from recell.tracing.library_state.owners import get_class_module
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.watch import IMPORT_EPOCH, INITIAL_EPOCH, LibraryWatch
 
-_MAX_DATA_DEPTH = 8
 # These describe a process and its diagnostics, so a task keeps its own.
 _PROCESS_PACKAGES = frozenset({"builtins", "logging", "sys", "warnings"})
 _VALUE_TYPES = (PurePath, datetime.date, datetime.time, datetime.timedelta, enum.Enum, numbers.Number)
@@ -259,11 +258,16 @@ def _is_private(key: object) -> bool:
     return isinstance(key, str) and key.startswith("_")
 
 
-def _is_plain_data(value: Any, depth: int = 0) -> bool:
-    if type(value) not in (dict, frozenset, list, set, tuple):
-        return is_literal(value) or issubclass(type(value), _VALUE_TYPES) or _is_array_value(value)
-    items = [*value, *value.values()] if type(value) is dict else value
-    return depth < _MAX_DATA_DEPTH and all(_is_plain_data(item, depth + 1) for item in items)
+def _is_plain_data(value: Any) -> bool:
+    pending, visited_ids = [value], set[int]()
+    while pending:
+        if type(item := pending.pop()) not in (dict, frozenset, list, set, tuple):
+            if not (is_literal(item) or issubclass(type(item), _VALUE_TYPES) or _is_array_value(item)):
+                return False
+        elif id(item) not in visited_ids:
+            visited_ids.add(id(item))
+            pending += [*item, *item.values()] if type(item) is dict else item
+    return True
 
 
 def _is_array_value(value: Any) -> bool:

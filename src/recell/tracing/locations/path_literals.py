@@ -4,7 +4,6 @@ A system call shows the same string for a literal and for a path that was derive
 derived a path and also has it as a literal, a copy of the notebook uses two different files.
 """
 
-import contextlib
 import itertools
 import os
 import pickle
@@ -12,14 +11,12 @@ import re
 import sys
 from collections.abc import Iterable, Iterator
 
-from recell.formats.file_locks import open_preserving_locks
 from recell.formats.trace import ObservationKind, View
-from recell.tracing.environment.programs import LOCATION_REFERENCE
+from recell.tracing.environment.programs import LOCATION_REFERENCE, read_text_blocks
 from recell.tracing.locations.paths import NOTEBOOK_ROOT
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
 from recell.tracing.scope import state, suspend_tracing
 
-_HEAD_SIZE, _MAX_TEXT_SIZE = 1024, 64 * 2**20
 _CONFIGURATION_SUFFIXES = (".cfg", ".ini", ".json", ".py", ".toml", ".txt", ".yaml", ".yml")
 # These return the absolute path that a library made of a relative one.
 _PATH_QUERY = re.compile(r"""encoding(\[|\.get\()\s*["']source|\.filepath\(""")
@@ -47,7 +44,8 @@ class SourcePaths:
         self._derives_paths |= LOCATION_REFERENCE.search(source) is not None
 
     def add_file(self, path: str) -> None:
-        self._add_text(_read_text(path).decode(errors="replace"))
+        with suspend_tracing():
+            self._add_text(b"".join(read_text_blocks(path)).decode(errors="replace"))
 
     def get_portable_roots(self, view: View) -> dict[str, str]:
         """Return the roots whose absolute paths are probably different ones in a copy of the notebook.
@@ -93,11 +91,13 @@ def mark_dual_paths(log: AccessLog, view: View, literals: Iterable[str]) -> None
     paths = (item.subject for item in log.inputs if item.kind is ObservationKind.FILE)
     paths = (path for path in paths if path not in log.anchors or path.endswith(_CONFIGURATION_SUFFIXES))
     ancestors = {os.fsencode("/".join(os.path.dirname(path).split("/")[:3])) for path in log.anchors}
-    contents = (text for text in map(_read_text, paths) if any(map(text.__contains__, ancestors)))
-    prefixes = {
-        *literals,
-        *(path for text in itertools.chain(texts, contents) for path in find_literals(text)),
-    }
+    blocks = itertools.chain.from_iterable(map(read_text_blocks, paths))
+    contents = (text for text in blocks if any(map(text.__contains__, ancestors)))
+    with suspend_tracing():
+        prefixes = {
+            *literals,
+            *(path for text in itertools.chain(texts, contents) for path in find_literals(text)),
+        }
     lengths = set(map(len, prefixes))
     for path in log.anchors if prefixes else ():
         # A common ancestor, such as /scratch/project, prefixes many paths that were not built from it.
@@ -113,11 +113,3 @@ def mark_exposed_paths(log: AccessLog) -> None:
     """Note that the work may use the text of paths that libraries derived from the notebook's location."""
     if NOTEBOOK_ROOT in log.anchors.values():
         log.notes.add(Note(NoteKind.LOCATION))
-
-
-def _read_text(path: str) -> bytes:
-    """Return the content of `path`, or b"" if it is a binary file."""
-    with suspend_tracing(), contextlib.suppress(OSError), open_preserving_locks(path) as file:
-        if b"\0" not in (head := file.read(_HEAD_SIZE)):
-            return head + file.read(_MAX_TEXT_SIZE)
-    return b""

@@ -16,7 +16,7 @@ from recell.formats.trace import View
 from recell.formats.volatility import VolatileReason
 from recell.libraries.core import set_self_test
 from recell.tracing.hooks.callers import get_library_prefixes
-from recell.tracing.hooks.caught_errors import install_error_hooks, memory_errors
+from recell.tracing.hooks.caught_errors import check_error_detection, install_error_hooks, memory_errors
 from recell.tracing.hooks.dates import install_date_hooks
 from recell.tracing.hooks.environ import install_environ_hooks
 from recell.tracing.hooks.faults import record_killed_programs, record_resource_error
@@ -224,6 +224,7 @@ def _create_tracer(supervisor: Supervisor | None, gate: UpdateGate | None) -> Tr
     backend: Backend
     try:
         check_support()
+        check_error_detection()
         if supervisor is None or not supervisor.is_running():
             supervisor = Supervisor.start()
         backend = SeccompBackend(

@@ -6,6 +6,7 @@ journal/sick-workers.md and journal/interrupted-work.md compare the mechanisms.
 import contextlib
 import ctypes
 import errno
+import functools
 import gc
 import os
 import sys
@@ -20,7 +21,7 @@ from recell.tracing.scope import is_recording, mark_volatile
 
 DEVICE_ERROR_NUMBERS = (errno.EIO, errno.ESTALE)
 _RESOURCE_ERROR_NUMBERS = (errno.EDQUOT, errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOSPC)
-_MAX_STATE_WORD_COUNT = 2**14
+_BLOCK_WORD_COUNT = 2**14
 # In `PyException_HEAD`, `notes` follows `dict` and `args`.
 _NOTES_OFFSET = MemoryError.__dictoffset__ + 2 * ctypes.sizeof(ctypes.c_void_p)
 # s3fs raises EIO for a server's error. The others take that of a pseudo-terminal for the end of its output.
@@ -105,6 +106,12 @@ def install_error_hooks() -> None:
         wrap_function(module_name, f"{name}.__init__", _initialize_memory_error)
 
 
+def check_error_detection() -> None:
+    """Raise OSError if `install_error_hooks` cannot observe errors, so that no work may be saved."""
+    if not _find_subclass_table():
+        raise OSError(f"caught errors cannot be observed in Python {sys.version.split()[0]}")
+
+
 def _initialize_memory_error(original: Function, /, *arguments: Any, **keywords: Any) -> None:
     original(*arguments, **keywords)
     record_resource_error("memory")
@@ -118,6 +125,7 @@ def _start_thread_or_process(original: Function, /, *arguments: Any, **keywords:
         raise
 
 
+@functools.cache
 def _find_subclass_table() -> dict[object, type]:
     """Return `errnomap`, which is 3 words before `ExceptionGroup` in the interpreter's `_Py_exc_state`.
 
@@ -130,7 +138,9 @@ def _find_subclass_table() -> dict[object, type]:
             data = os.pread(memory.fileno(), word_count * ctypes.sizeof(ctypes.c_void_p), address)
             return memoryview(data).cast("P").tolist()
 
-        words = read_words(get_state(), _MAX_STATE_WORD_COUNT)
+        words: list[int] = []  # In Python 3.12, the allocator's large tables come first.
+        while id(ExceptionGroup) not in words:  # The end of the mapping raises OSError.
+            words += read_words(get_state() + len(words) * ctypes.sizeof(ctypes.c_void_p), _BLOCK_WORD_COUNT)
         address = words[words.index(id(ExceptionGroup)) - 3]
         if read_words(address, 2)[1] == id(dict):
             table: dict[object, type] = ctypes.cast(address, ctypes.py_object).value

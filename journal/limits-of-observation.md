@@ -1,7 +1,8 @@
 # What tracing cannot observe
 
 The open stale answers of tracing were each checked for a visible trigger. Where there is one, the work now gets a coarser input or is volatile.
-The rest are limits in the manual. They have no expected failure, because no change is planned that would make one pass.
+The rest are limits in the manual. Those with only a failed attempt, or an untried option, have expected failures again (`test_unobserved_changes.py`, `hidden_state.tsv`).
+Three other deleted ones now pass: a listing of `~/.config` at import, a descriptor's flags, and a cached font behind an alias.
 
 ## A trigger was visible
 

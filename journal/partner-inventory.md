@@ -21,6 +21,5 @@ the partner's four runs must print the author's answer, or fail with a path. One
 
 ## Still not in the inventory
 
-- The URLs that a volatile task read, because they may hold tokens.
-- What a failed task read, if its cell caught the exception.
-- Any other file of a notebook whose run used no path in that directory.
+- The contents, listings and URLs of a failed task. It has only the names of the files that the task found.
+- The other entries of a directory in which the run used no path.

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from recell.bundle.gate import ExportGate, hash_source, list_removed_writes
+from recell.bundle.gate import ExportGate, list_removed_writes
 from recell.bundle.inputs import is_lazy
 from recell.bundle.loaded_variables import find_loaded_values, list_unsaved_states
 from recell.bundle.module_paths import build_substitute_entries
@@ -42,6 +42,7 @@ from recell.notebook.records import (
     CellRecord,
     Dependency,
     Group,
+    Message,
     NotebookSource,
     ReadKind,
     Variable,
@@ -92,8 +93,9 @@ class Exclusions:
         self._variable_patterns = variable_patterns
         self._file_patterns = [pattern.removeprefix("./").rstrip("/") for pattern in file_patterns]
         self._unused_patterns = {*self._variable_patterns, *self._file_patterns}
+        self._sources = ExportedSources(())
         self._withheld_modules: dict[str, bytes] = {}
-        self._withheld_module_names: set[str] = set()
+        self.withheld_module_names: set[str] = set()
 
     def matches_file_pattern(self, subject: str) -> bool:
         if not self._file_patterns:
@@ -120,8 +122,8 @@ class Exclusions:
         cells = self._remove_library_objects(list(map(self._remove_copies, cells)))
         rewritten_source = self._rewrite_source(remove_outdated_sources(source, records.cells), cells)
         texts = [*rewritten_source.cells, *map(_decode_module, rewritten_source.modules.values())]
-        sources = ExportedSources(texts)
-        cells = [_redact_sources(cell, sources) for cell in cells]
+        self._sources = ExportedSources(texts)
+        cells = await self._redact_outputs([_redact_sources(cell, self._sources) for cell in cells])
         exported = CheckpointRecords(checkpoint, rewritten_source, cells, [])
         self.private_urls.add_known_texts(exported)
         self.private_urls.add_written_files(records.effects)
@@ -169,8 +171,9 @@ class Exclusions:
         payloads, conditions = {}, {}
         for content, effects in records.items():
             files = list(filter(self._keep_file, effects.files))
-            if files != effects.files:
-                payloads[content] = encode_effects(replace(effects, files=files))
+            stderr = self._sources.remove_quoted_comments(effects.stderr)
+            if (files, stderr) != (effects.files, effects.stderr):
+                payloads[content] = encode_effects(replace(effects, files=files, stderr=stderr))
                 conditions[content] = self._observe_omitted_files(effects.files, set(files))
                 conditions[content] = (
                     self._mark_absences(conditions[content])
@@ -258,6 +261,23 @@ class Exclusions:
             for item in observations
         ]
 
+    async def _redact_outputs(self, cells: list[CellRecord]) -> list[CellRecord]:
+        def redact_message(message: Message) -> Message:
+            if message.type != "stream" or not isinstance(text := message.content.get("text"), str):
+                return message
+            return replace(
+                message, content=message.content | {"text": self._sources.remove_quoted_comments(text)}
+            )
+
+        stored = await load_records(self._client, (cell.outputs for cell in cells), list[Message])
+        payloads = {
+            content: encode_record(redacted)
+            for content, messages in stored.items()
+            if (redacted := list(map(redact_message, messages))) != messages
+        }
+        contents = dict(zip(payloads, await self._client.put(list(payloads.values())), strict=True))
+        return [replace(cell, outputs=contents.get(cell.outputs, cell.outputs)) for cell in cells]
+
     async def _redact_paths(self, cell: CellRecord) -> CellRecord:
         def select_paths(paths: list[str]) -> list[str]:
             return [path for path in paths if not self.private_urls.find_path_host(path)]
@@ -342,10 +362,10 @@ class Exclusions:
         self._withheld_modules = {
             path: data
             for path, data in records.source.modules.items()
-            if self.gate.has_excluded_content(f"{NOTEBOOK_ROOT}/{path}", hash_source(data))
+            if not self.gate.admits_module(f"{NOTEBOOK_ROOT}/{path}", data)
         }
         reads = (name for cell in records.cells for name in cell.list_reads(ReadKind.LOCAL_MODULE))
-        self._withheld_module_names = {
+        self.withheld_module_names = {
             name
             for name in (item.partition(" ")[0] for item in reads)
             for path in self._withheld_modules
@@ -354,7 +374,7 @@ class Exclusions:
 
     def _holds_withheld_module(self, group: Group) -> bool:
         """Return whether `group` has a global of an excluded module, or its compiled code and constants."""
-        if not self._withheld_module_names.isdisjoint(map(get_owner_module, group.variables)):
+        if not self.withheld_module_names.isdisjoint(map(get_owner_module, group.variables)):
             return True
         return any(
             name.endswith(f"/{path}") or (text and text == _decode_module(data))
@@ -387,7 +407,7 @@ class Exclusions:
         return [
             replace(item, preview="")
             if not names.isdisjoint([item.read.name, split_part_name(item.read.name)[0]])
-            or get_owner_module(item.read.name) in self._withheld_module_names
+            or get_owner_module(item.read.name) in self.withheld_module_names
             or (names and item.read.kind is ReadKind.SETTING)
             else item
             for item in dependencies

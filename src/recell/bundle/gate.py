@@ -5,6 +5,8 @@ import contextlib
 import functools
 import io
 import os
+import pickle
+import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 
 import msgspec
@@ -12,6 +14,8 @@ import msgspec
 from recell.bundle.file_aliases import FileAliases
 from recell.bundle.inputs import find_zarr_stores
 from recell.bundle.private_urls import PrivateUrls
+from recell.client.file import restore_file
+from recell.fingerprint.code import restore_code
 from recell.formats.assumptions import ZARR_METADATA_NAMES
 from recell.formats.content import INLINE_TAG, get_digest, get_size
 from recell.formats.digest import Digest
@@ -30,6 +34,12 @@ from recell.tracing.locations.paths import (
 from recell.tracing.observations.sealed_urls import MAX_CREDENTIAL_FILE_SIZE
 
 _EMPTY_DIGEST = get_digest(INLINE_TAG)
+# The MessagePack header of a member of a recell.File, whose content is inline.
+_INLINE_CONTENT = re.compile(rb"(?:\xc4(.)|\xc5(..))(?=\x00)", re.DOTALL)
+_WITHHELD_VALUE_REMEDY = (
+    "is excluded or may hold a secret. Leave the value out with --exclude-variable, or with --thin if no "
+    "variable references it"
+)
 _ZARR_NAMES = ZARR_METADATA_NAMES | {".zattrs"}
 
 
@@ -57,6 +67,7 @@ class ExportGate:
         self._secret_digests: set[Digest] = set()
         self._read_subjects: dict[Digest, set[str]] = collections.defaultdict(set)
         self._inputs: dict[str, Digest] = {}
+        self._possible_copies: list[tuple[list[str], list[Digest]]] = []
         self._stores: set[str] = set()
         self._copied_stores: set[str] = set()
         self._is_small = functools.cache(self._has_small_size)
@@ -86,11 +97,24 @@ class ExportGate:
                 item.subject for item in cell.volatile_reasons if item.kind is VolatileKind.CHANGED_INPUT
             }
             paths = {item.path for item in effects.files} - written_paths
-            self._inputs |= {path: b"" for path in paths if format_subject(path) in changed_names}
+            changed_inputs = [path for path in paths if format_subject(path) in changed_names]
+            self._inputs |= dict.fromkeys(changed_inputs, b"")
+            if changed_inputs:
+                digests = [get_digest(item.content) for item in _iterate_writes(effects.files)]
+                self._possible_copies.append((sorted(changed_inputs), digests))
             written_paths |= paths
         self._stores = find_zarr_stores([*self._inputs, *written_paths])
         if has_patterns:
             self._add_excluded_contents(records, earlier_effects)
+        # The first content of a changed input is unknown, so any file that its cell wrote may be a copy.
+        for subjects, digests in self._possible_copies:
+            excluded = next(filter(self.is_excluded, subjects), None)
+            private = next((item for item in subjects if self._is_private(item, b"")), None)
+            for digest in set(digests) - {_EMPTY_DIGEST}:
+                if excluded:
+                    self._excluded_names.setdefault(digest, excluded)
+                elif private:
+                    self._read_subjects[digest].add(private)
 
     def _add_excluded_contents(self, records: CheckpointRecords, earlier_effects: Sequence[Effects]) -> None:
         writes = [item for effects in records.effects for item in _iterate_writes(effects.files)]
@@ -169,17 +193,41 @@ class ExportGate:
             return not self.is_excluded(effect.path)
         return self.admits_file(effect.path, get_digest(effect.content), get_size(effect.content))
 
+    def admits_module(self, subject: str, source: bytes) -> bool:
+        if self.has_excluded_content(subject, hash_source(source)):
+            return False
+        if len(source) <= MAX_CREDENTIAL_FILE_SIZE and self._is_hidden(subject):
+            self.private_paths.add(subject)
+            return False
+        return True
+
     def check_blobs(self, digests: Collection[Digest]) -> None:
         """Refuse the blobs of a bundle if a value among them references a withheld file."""
         for digest in (self._excluded_names.keys() | self._read_subjects.keys()).intersection(digests):
-            if digest not in self._admitted_digests and (
-                subject := self._excluded_names.get(digest) or self._find_private_source(digest)
+            self._check_reference(digest)
+
+    def check_value(self, data: bytes, withheld_module_names: Iterable[str]) -> None:
+        """Refuse a serialized value that embeds a small withheld file, or code of a withheld module."""
+        for match in _INLINE_CONTENT.finditer(data) if restore_file.__module__.encode() in data else ():
+            size = int.from_bytes(match[1] or match[2])
+            self._check_reference(get_digest(data[match.end() : match.end() + size]))
+        for name in sorted(withheld_module_names) if restore_code.__name__.encode() in data else ():
+            if (
+                len(text := name.encode()) < 256
+                and pickle.SHORT_BINUNICODE + bytes([len(text)]) + text in data
             ):
                 raise InvalidInputError(
-                    f"A variable or a task's result, such as a recell.File, holds {format_subject(subject)}, "
-                    "which is excluded or may hold a secret. Leave the value out with --exclude-variable, or "
-                    "with --thin if no variable references it"
+                    f"A task's result holds code of the module in {name.replace('.', '/')}.py, which "
+                    + _WITHHELD_VALUE_REMEDY
                 )
+
+    def _check_reference(self, digest: Digest) -> None:
+        subject = self._excluded_names.get(digest) or self._find_private_source(digest)
+        if subject and digest not in self._admitted_digests:
+            raise InvalidInputError(
+                f"A value, such as a recell.File, holds {format_subject(subject)}, which "
+                + _WITHHELD_VALUE_REMEDY
+            )
 
     def check_record(self, record: object) -> None:
         """Refuse a `record` of names and paths that still shows a part of a withheld URL."""

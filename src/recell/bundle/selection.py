@@ -1,6 +1,7 @@
 """Deciding what a bundle holds: records, task entries, blobs, inputs and the environment."""
 
 import asyncio
+import contextlib
 import itertools
 from collections import Counter
 from collections.abc import AsyncGenerator, Iterable, Sequence
@@ -30,8 +31,11 @@ from recell.bundle.sources import list_unsaved_names
 from recell.bundle.staging import StagingStore, estimate_root_size, list_required_contents
 from recell.bundle.variable_disclosure import VariableDisclosure
 from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME
+from recell.client.file import File
 from recell.cluster.catalog_messages import Run
+from recell.cluster.content_client import ContentClient
 from recell.cluster.imports import wait_for_task_entries
+from recell.cluster.pipeline import map_concurrently
 from recell.cluster.reachability import (
     find_missing_contents,
     load_pickled_contents,
@@ -117,12 +121,14 @@ class Selection:
         self._observations: list[Observation] = []
         self._lost_result_count = 0
         self._invalidated_cell_count = 0
+        self._original_trees: list[Content] = []
         self._unsaved_names: list[str] = []
         self._visible_names: list[str] = []
 
     async def load_checkpoint(self, pinned_checkpoints: Sequence[Content] = ()) -> None:
         contents = self.staging.contents
         original = await load_checkpoint_records(contents, self._run.checkpoint)
+        self._original_trees = [entry.tasks for entry in original.checkpoint.cells]
         self._unsaved_names = list_unsaved_names(original)
         self._in_place_outputs = original.list_in_place_outputs()
         self._output_paths = self._in_place_outputs.union(
@@ -196,6 +202,25 @@ class Selection:
         self.input_files = await asyncio.to_thread(self._select_input_files, PathMapper(self._view))
         self._exclusions.check_patterns(item.subject for item in self._observations)
         await asyncio.to_thread(self.gate.check_blobs, self.blob_sizes)
+        await self._check_values(
+            group.content
+            for cell in self.records.cells
+            for group in cell.groups
+            if any(File.__module__ in item.modules for item in group.variables.values())
+        )
+
+    async def _check_values(self, values: Iterable[Content]) -> None:
+        """Only the start of a large value is read. Its pickle precedes its buffers."""
+        contents, module_names = ContentClient(self.staging.store), self._exclusions.withheld_module_names
+
+        async def read_start(value: Content) -> bytes:
+            if not is_stored(value):
+                return value
+            async with contextlib.aclosing(contents.iterate_available_bytes(value)) as parts:
+                return await anext(parts, b"")
+
+        async for data in map_concurrently(read_start, values):
+            self.gate.check_value(data, module_names)
 
     async def iterate_entries(self) -> AsyncGenerator[list[IndexedEntry]]:
         """Yield the entries of the checkpoint's tasks. Volatile and invalidated tasks have none.
@@ -226,6 +251,10 @@ class Selection:
                     self.omitted_result_count += sum(bool(item.entry.flags & DIGEST_ONLY) for item in batch)
                     yield batch
         await self._remove_cell_entries(incomplete_trees)
+        if self._exclusions.withheld_module_names:
+            tables = await load_task_tables(self.staging.contents, self._original_trees)
+            results = {result for table in tables for result in table.results}
+            await self._check_values(item for item in results if get_digest(item) in self.blob_sizes)
         await asyncio.to_thread(self.gate.check_blobs, self.blob_sizes)
 
     async def _remove_cell_entries(self, trees: set[Content]) -> None:

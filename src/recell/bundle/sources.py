@@ -7,6 +7,7 @@ cannot simply be removed: fingerprints and the analyses of functions read their 
 import ast
 import io
 import json
+import re
 import tokenize
 import warnings
 from collections.abc import Iterable, Sequence
@@ -17,6 +18,8 @@ from recell.formats.cached_property import cached_property
 from recell.notebook.cell_source import CellSource
 from recell.notebook.checkpoint_records import CheckpointRecords
 from recell.notebook.records import CellRecord, NotebookSource
+
+_QUOTED_LINE = re.compile(r"^(  +)(?=[^\n]{0,1000}$)([^\s#][^\n#]*#.*)$", re.MULTILINE)
 
 
 class ExportedSources:
@@ -40,6 +43,27 @@ class ExportedSources:
             if self._statements.issuperset(map(ast.dump, members)):
                 kept_lines[start:end] = lines[start:end]
         return "".join(f"{line}\n" for line in kept_lines)
+
+    def remove_quoted_comments(self, text: str) -> str:
+        """A restored warning or traceback quotes a line of code with the comment that it had then."""
+
+        def redact_line(match: re.Match[str]) -> str:
+            line = match[2].rstrip()
+            codes = (line[:index].rstrip() for index, character in enumerate(line) if character == "#")
+            code = next((item for item in codes if item and item in self._code_lines), None)
+            return match[1] + code if code and line not in self._lines else match[0]
+
+        return _QUOTED_LINE.sub(redact_line, text) if "#" in text else text
+
+    @cached_property
+    def _lines(self) -> set[str]:
+        return {line.strip() for text in self._texts for line in text.splitlines()}
+
+    @cached_property
+    def _code_lines(self) -> set[str]:
+        """Each line, and each part of one that precedes a possible comment."""
+        parts = (line[: match.start()] for line in self._lines for match in re.finditer("#", line))
+        return self._lines.union(map(str.rstrip, parts))
 
     @cached_property
     def _statements(self) -> set[str]:

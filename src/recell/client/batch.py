@@ -10,6 +10,7 @@ import msgspec
 from blake3 import blake3
 
 from recell.client.capture import CapturedArgument, resolve_argument, resolve_identity
+from recell.client.failures import DeferredFailure
 from recell.client.programs import Program
 from recell.client.refs import RefList
 from recell.client.results import ResultColumn
@@ -119,9 +120,13 @@ class Batch(ResultColumn):
 
     @property
     def volatile_inputs(self) -> list[Observation]:
-        """A URL may hold a token, and is left out."""
-        url_kinds = (ObservationKind.URL, ObservationKind.URL_LISTING)
-        return [item for item in self.volatile_observations if item.kind not in url_kinds]
+        """What the volatile and the failed tasks saw."""
+        failures = {
+            error
+            for index, error in self.errors.copy().items()
+            if isinstance(error, DeferredFailure) and index not in self.withdrawn_indices
+        }
+        return self.volatile_observations + [item for error in failures for item in error.failure.found_files]
 
     def get_label(self, index: int) -> str:
         """Return the `Call.label` of the task at `index`."""

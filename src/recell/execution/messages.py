@@ -190,6 +190,7 @@ class Failure(msgspec.Struct, frozen=True, omit_defaults=True):
     staging_directory: str = ""
     needs_real_files: bool = False
     retry_memory: int = 0
+    found_files: tuple[Observation, ...] = ()  # A probe of each file that the task found, for an export.
 
 
 class Failed(msgspec.Struct, array_like=True):

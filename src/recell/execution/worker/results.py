@@ -44,11 +44,12 @@ from recell.formats.trace import (
 )
 from recell.formats.volatility import VolatileReason
 from recell.tracing.environment.job_exports import observe_job_exports
+from recell.tracing.files.states import get_probe_state, get_status
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.observations.assumptions import select_searches
 from recell.tracing.observations.failed_requests import list_failed_requests
 from recell.tracing.observations.resolution import resolve_trace
-from recell.tracing.observations.sealed_urls import seal_urls, shorten_url_probes
+from recell.tracing.observations.sealed_urls import seal_urls
 from recell.tracing.outputs.accounts import is_foreign
 from recell.tracing.outputs.destinations import select_preconditions
 from recell.tracing.outputs.effects import BatchedFiles, discard_staged, save_effects
@@ -185,6 +186,7 @@ class ResultWriter:
                 task_tree=details.task_tree,
                 searches=tuple(searches),
                 read_paths=_list_read_paths(details.log),
+                found_files=_probe_found_files(details.log, mapper),
                 has_modified_in_place=has_modified_in_place,
                 may_have_external_effect=bool(
                     details.volatile_reasons
@@ -207,7 +209,7 @@ class ResultWriter:
         except OSError as error:
             return TaskFailure(task_id, Failure(f"Cannot save a file that task {group.name} wrote: {error}"))
         inputs = {*trace.observations, *details.observations, *prologue_inputs}
-        observations = sorted(seal_urls(inputs, inputs, group.view, bool(trace.changed_inputs)))
+        observations = all_inputs = sorted(seal_urls(inputs, inputs, group.view, bool(trace.changed_inputs)))
         effects = Effects([*details.effects, *written], details.stdout, details.stderr)
         if details.log and not reasons:
             effects.shared_subjects = sorted(map(mapper.to_subject, details.log.transient_paths))
@@ -247,7 +249,7 @@ class ResultWriter:
                 )
                 for path in set(log.modified_in_place).intersection(log.opened_for_update)
             ]
-            read_files = [item for item in shorten_url_probes(inputs, group.view) if item.kind in DATA_KINDS]
+            read_files = [item for item in all_inputs if item.kind in DATA_KINDS]
             return VolatileResult(
                 task_id, entry, reasons, has_modified_in_place, updated_files, searches, read_files=read_files
             )
@@ -274,6 +276,16 @@ class ResultWriter:
 def _list_read_paths(log: AccessLog | None) -> tuple[str, ...]:
     paths = (item.subject for item in (log.inputs if log else ()) if item.kind is ObservationKind.FILE)
     return tuple(sorted(paths)[:MAX_READ_PATH_COUNT])
+
+
+def _probe_found_files(log: AccessLog | None, mapper: PathMapper) -> tuple[Observation, ...]:
+    """Hashing them would delay the report of the failure."""
+    kinds = (ObservationKind.FILE, ObservationKind.PROBE)
+    paths = sorted({item.subject for item in (log.inputs if log else ()) if item.kind in kinds})
+    states = ((path, get_probe_state(get_status(path))) for path in paths)
+    return tuple(
+        Observation(ObservationKind.PROBE, mapper.to_subject(path), state) for path, state in states if state
+    )
 
 
 def _select_staged_writes(writes: list[Write], log: AccessLog) -> list[Write]:

@@ -232,6 +232,7 @@ class Assumptions:
         if item.kind is ObservationKind.PROBE and item.state == ABSENT:
             for paths in input_paths:
                 path = paths.find_probed_input(mapper.to_path(item.subject))
+                path = path or self._find_replaced_input(item.subject, mapper)
                 if path and not self._is_moved_root(path, view):
                     return self.describe_absent_file(path)
                 if description := paths.describe_probed_entry(mapper.to_path(item.subject) or "", view):
@@ -267,6 +268,27 @@ class Assumptions:
             ):
                 return description + _describe_acceptance(path)
         return None
+
+    def _find_replaced_input(self, subject: str, mapper: PathMapper) -> str | None:
+        """Return the path of an input that the bundle lacks, if it now has other content than the author's.
+
+        The work that found it absent has then written a default.
+        """
+        if not (path := mapper.to_path(subject)):
+            return None
+        subject, layout = mapper.to_subject(path, NOTEBOOK_ROOT), self._layout
+        digests = self._states.get((ObservationKind.FILE, subject))
+        if not (self._is_import and digests and os.path.isfile(path)) or subject in self._included_subjects:
+            return None
+        outputs = (
+            layout.output_paths,
+            layout.absent_paths,
+            layout.withheld_paths,
+            layout.in_place_outputs or (),
+        )
+        return (
+            None if any(subject in item for item in outputs) or hash_file_content(path) in digests else path
+        )
 
     def select_recreated_inputs(self, paths: Iterable[str], view: View) -> list[str]:
         """Return the new `paths` that are updated inputs, or that the author only read with other bytes."""

@@ -6,7 +6,7 @@ from tests.support.cluster import run_cluster
 from tests.support.notebooks import Project
 
 SIZE = 2000
-DEFINITIONS = f"""import os, pathlib, pickle, recell, tempfile, zlib
+DEFINITIONS = f"""import multiprocessing, os, pathlib, pickle, recell, tempfile, zlib
 @recell.task
 def draw_bytes(seed):
     return os.urandom({SIZE})
@@ -22,12 +22,19 @@ def save_values(name, values):
 def save_global(name, values):
     recell.task(lambda: save_values(name, values)).submit().result()
 def save_argument(name, values):
-    recell.task(save_values).submit(name, [values[2]] * len(values)).result()"""
+    recell.task(save_values).submit(name, [values[2]] * len(values)).result()
+def save_in_fork(name, values):
+    values[1].result()
+    process = multiprocessing.get_context('fork').Process(target=save_values, args=(name, values))
+    process.start()
+    process.join()
+def save_in_fork_of_task(name, values):
+    recell.task(lambda: save_in_fork(name, values)).submit().result()"""
 READER = """import os, pathlib, pickle, sys, zlib
 for name in sys.argv[1:]:
     values = pickle.loads(zlib.decompress(pathlib.Path(name).read_bytes()))
     print({len(item.result()) if hasattr(item, 'result') else os.path.getsize(item) for item in values})"""
-WRITERS = ["save_values", "save_global", "save_argument"]
+WRITERS = ["save_values", "save_global", "save_argument", "save_in_fork", "save_in_fork_of_task"]
 
 
 @pytest.fixture(scope="module")
@@ -87,24 +94,30 @@ def test_cell_that_pickles_a_collected_value_is_not_reused(project):
     project.run_command("fsck")
 
 
-@pytest.mark.parametrize(
-    ("arguments", "expected_executed"), [("lambda: dump_value(ref)", [2]), ("dump_value, ref", [])]
-)
-def test_forked_process_pickles_only_received_values_in_a_reusable_cell(
-    project, arguments, expected_executed
-):
-    definitions = f"""import os, pickle, recell
-ref = recell.put(os.urandom({SIZE}))
-def dump_value(value):
-    pickle.dumps(value)
-def call_in_fork(function, *arguments):
-    data = pickle.dumps(arguments)
-    if not (process_id := os.fork()):
-        function(*pickle.loads(data))
-        os._exit(0)
-    os.waitpid(process_id, 0)"""
-    project.run([definitions, f"call_in_fork({arguments})"])
-    assert project.run().executed == expected_executed
+def test_thin_bundle_omits_the_results_that_were_only_copied_hashed_or_sent(project, tmp_path):
+    source = """import copy, dask.base, multiprocessing, os, pathlib, recell
+def pass_values():
+    pathlib.Path('data').write_bytes(bytes(1000))
+    refs = recell.task(lambda seed: os.urandom(10**6)).map(range(2))
+    values = [refs, refs[0], recell.task(lambda file: file).submit(recell.File('data')).result()]
+    dask.base.tokenize(copy.deepcopy(values), copy.copy(values[2]))
+    with multiprocessing.get_context('fork').Pool(1) as pool:
+        pool.apply(copy.deepcopy, [values])
+pass_values()"""
+    project.run([source])
+    assert project.run().executed == []
+    project.run_command("export", project.name, tmp_path / "bundle", "--thin")
+    assert sum(path.stat().st_size for path in (tmp_path / "bundle").rglob("*")) < 10**6
+
+
+def test_task_that_pickles_a_ref_starts_no_session(project):
+    script = f"""import os, pickle, recell, sys
+refs = [recell.put(os.urandom({SIZE}))]
+def hash_refs():
+    pickle.dumps(refs)
+    return sys.modules['recell.client.result_source'].current.source is None
+print(recell.task(hash_refs).submit().result())"""
+    assert project.run_python("-c", script).stdout == "True\n"
 
 
 def test_submitting_an_unpickled_ref_protects_its_value(project):

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import stat
+import sys
 import tempfile
 import time
 from typing import Any
@@ -44,7 +45,6 @@ class File(os.PathLike[str]):
     """
 
     __recell_immutable__ = True
-    is_unpickled = False
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self._given_path = os.fspath(path)
@@ -84,12 +84,25 @@ class File(os.PathLike[str]):
         return f"<File {self.name}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
+        packed_members = self._pack_members()
+        retain_pickled_values(self.list_references(), sys._getframe(1))
+        return restore_file, (packed_members, Links(pack_links(self.list_references())))
+
+    def __copy__(self) -> "File":
+        """A copy writes the reference nowhere, so it must not retain the content as a pickle does."""
+        return restore_file(self._pack_members(), Links())
+
+    def __deepcopy__(self, memo: dict[int, object]) -> "File":
+        return self.__copy__()
+
+    def __dask_tokenize__(self) -> object:
+        return "recell.File", self._pack_members()
+
+    def _pack_members(self) -> bytes:
         self._capture_members()
         if not self._members:
             raise SerializationError(f"recell.File({self._given_path!r}) does not exist")
-        retain_pickled_values([self], self.list_references())
-        links = Links(pack_links(member.content for member in self._members))
-        return restore_file, (msgspec.msgpack.encode(self._members), links)
+        return msgspec.msgpack.encode(self._members)
 
     def _capture_members(self) -> None:
         if self._source_path and os.path.exists(self._source_path):

@@ -1,63 +1,57 @@
 """Keeps the values of the Refs and Files that pass through another pickler than recell's own.
 
-No reference to such a value is visible in a file or in compressed bytes. A cell or task that pickles it
-therefore lists it as a task result, which GC keeps and an export includes or excludes with that work.
-A process that unpickles it confirms it, which counts as a use (journal/bugs/ref-in-pickled-bytes.md).
+No reference to such a value is visible in a file or in compressed bytes. A cell or task that pickles it, also
+in a subprocess, therefore lists it as a task result, which GC keeps and an export includes or excludes with
+that work. A process that unpickles it confirms it, which is a use (journal/bugs/ref-in-pickled-bytes.md).
 """
 
+import sys
 import weakref
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
+from types import FrameType
 from typing import Protocol
 
 from recell.client.result_source import current
-from recell.cluster.blocking_store import EventLoopStore
 from recell.cluster.process_store import get_process_store
+from recell.execution.subprocess_tasks import append_tables, find_parent_work
+from recell.execution.task_context import get_task_context
 from recell.formats.content import Content, is_stored, serialized_links
-from recell.formats.digest import hash_parts
-from recell.formats.entry import Entry, EntryKind, make_key
 from recell.formats.task_tree import PICKLED_TABLE_NAME, TaskTable
-from recell.tracing.scope import is_recording, mark_volatile, state, suspend_tracing
-
-MISSING_VALUE_REASON = "pickled a Ref or recell.File whose value the store lacks"
+from recell.tracing.scope import is_recording
 
 
 class ContentHolder(Protocol):
-    """`is_unpickled` is True if another unpickler than recell's own has restored the object."""
-
-    is_unpickled: bool
-
     def list_references(self) -> Iterable[Content]: ...
 
 
 _unconfirmed_holders: weakref.WeakValueDictionary[int, ContentHolder] = weakref.WeakValueDictionary()
 
 
-def retain_pickled_values(holders: Iterable[ContentHolder], contents: Iterable[Content]) -> None:
-    """Keep the `contents` of `holders` with the running work, unless recell's serializer links them."""
-    if serialized_links.get() is not None or not is_recording():
+def retain_pickled_values(contents: Iterable[Content], pickler_frame: FrameType) -> None:
+    """Keep `contents` with the running work. `pickler_frame` is that of the caller of `__reduce__`.
+
+    Raises OSError if a subprocess cannot report them.
+    """
+    if serialized_links.get() is not None:  # recell's own serializer links them.
         return
-    if not (contents := list(filter(is_stored, contents))):
+    if not (contents := list(filter(is_stored, contents))) or _is_process_message(pickler_frame):
         return
-    if not state.is_forked_from_work:
+    if work := find_parent_work():
+        append_tables(work, [TaskTable(PICKLED_TABLE_NAME, [], [], contents)])
+    elif context := get_task_context():
+        context.pickled_contents.update(contents)
+    elif is_recording():
         current.get_or_start().retain_values(contents)
-    elif not all(holder.is_unpickled for holder in holders):  # The sender of a pool's argument retains it.
-        mark_volatile("pickled a Ref or recell.File in a forked process")
 
 
-def publish_pickled_values(store: EventLoopStore, contents: Collection[Content]) -> TaskTable:
-    """Index those `contents` that are complete as task results, and return their table."""
-    with suspend_tracing():
-        missing = set(store.find_missing(list(contents)))
-        results = sorted(content for content in contents if content not in missing)
-        fingerprints = [hash_parts(b"pickled value", content) for content in results]
-        pairs = zip(fingerprints, results, strict=True)
-        store.publish([(make_key(EntryKind.TASK, item), Entry(b"", content)) for item, content in pairs])
-    return TaskTable(PICKLED_TABLE_NAME, fingerprints, [b""] * len(results), results)
+def _is_process_message(pickler_frame: FrameType) -> bool:
+    """`multiprocessing` sends its pickles to a process that retains the values if it pickles them again."""
+    reduction = sys.modules.get("multiprocessing.reduction")
+    return reduction is not None and pickler_frame.f_code is reduction.ForkingPickler.dumps.__code__
 
 
 def add_unpickled_holder(holder: ContentHolder) -> None:
     """Unpickling needs no cluster, so the confirmation waits for `confirm_unpickled_values`."""
-    holder.is_unpickled = True
     _unconfirmed_holders[id(holder)] = holder
 
 

@@ -3,6 +3,7 @@
 import bisect
 import itertools
 import operator
+import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, Literal, TypeAlias, cast, get_args, overload
 
@@ -96,7 +97,12 @@ class Ref:
 
     def __reduce__(self) -> tuple[Any, ...]:
         (content,) = _get_contents_to_serialize(RefList([self]))
+        retain_pickled_values([content], sys._getframe(1))
         return restore_ref, (content, Links(pack_links([content])))
+
+    def __dask_tokenize__(self) -> object:
+        """Dask would otherwise hash a pickle, which retains the value."""
+        return "recell.Ref", _get_contents_to_serialize(RefList([self]))
 
     def __repr__(self) -> str:
         content = self.column.results[self.index] if is_finished(self) else None
@@ -228,7 +234,11 @@ class RefList(Sequence[Ref]):
 
     def __reduce__(self) -> tuple[Any, ...]:
         contents = _get_contents_to_serialize(self)
+        retain_pickled_values(contents, sys._getframe(1))
         return restore_ref_list, (msgspec.msgpack.encode(contents), Links(pack_links(contents)))
+
+    def __dask_tokenize__(self) -> object:
+        return "recell.RefList", msgspec.msgpack.encode(_get_contents_to_serialize(self))
 
     def __repr__(self) -> str:
         for column, indices in self.segments:
@@ -285,10 +295,8 @@ def _require_done(refs: RefList, timeout: float | None) -> None:
 def _get_contents_to_serialize(refs: RefList) -> list[Content]:
     wait_for_segments(refs.segments, None)
     try:
-        contents = refs.get_contents(reads_failure=False)
+        return refs.get_contents(reads_failure=False)
     except Exception as error:
         if isinstance(error.__context__, SerializationError):  # Later readers of `refs` get the same `error`.
             error.__context__ = None
         raise SerializationError(f"Cannot serialize the Ref of a failed task: {error!r}") from error
-    retain_pickled_values((column for column, _ in refs.segments), contents)
-    return contents

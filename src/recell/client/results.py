@@ -39,7 +39,6 @@ class ResultColumn:
     ) -> None:
         self.name = name
         self.parent = parent
-        self.is_unpickled = False
         # The checkpoint to whose files the lazy values among the results are bound, if any.
         self.binding: InputBinding | None = None
         self.results = list(results)

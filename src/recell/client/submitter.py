@@ -136,10 +136,7 @@ class Submitter:
         self.evaluator.add_batch(batch)
 
     def retain_values(self, contents: list[bytes]) -> None:
-        """Add `contents` to the task results of the running cell or task."""
-        self._resume()
-        if self._log is None and (context := get_task_context()):
-            self._record_nested_tasks(context)
+        """Add `contents` to the task results of the running cell."""
         if log := self._log:
             log.pickled_contents.update(contents)
 

@@ -9,13 +9,13 @@ import msgspec
 from recell.client.failures import DeferredFailure, describe_unread_failures
 from recell.client.file_view import FileView
 from recell.client.lost_results import was_result_discarded
-from recell.client.pickled_refs import MISSING_VALUE_REASON, publish_pickled_values
 from recell.client.polls import UNFINISHED_POLL_REASON
 from recell.client.results import Segment, wait_for_segments
 from recell.client.written_files import WrittenFiles
-from recell.formats.content import NO_CONTENT, Content
+from recell.execution.pickled_values import MISSING_VALUE_REASON, publish_pickled_values
+from recell.formats.content import NO_CONTENT, Content, get_roots
 from recell.formats.digest import Digest, hash_parts
-from recell.formats.errors import RecellError
+from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.merkle import ContentTree, build_tree
 from recell.formats.task_tree import TaskTable, encode_task_tree
 from recell.formats.trace import FileEffect, Observation, UpdatedFile, observe_versions
@@ -141,7 +141,7 @@ class TaskLog:
         observations.update(observe_versions(versions))
         tree = self.store_tree(unsaved_trees)
         if self._pickled_table and len(self._pickled_table.results) < len(self.pickled_contents):
-            reasons.append(VolatileReason(MISSING_VALUE_REASON))
+            reasons.append(MISSING_VALUE_REASON)
         return TaskSummary(
             tree,
             list(observations),
@@ -174,13 +174,23 @@ class TaskLog:
         tables = [_build_table(name, batches) for name, batches in batches_by_name.items()]
         tables += [*self.tables, *self.subprocess_tables]
         if self.pickled_contents:
-            self._pickled_table = publish_pickled_values(self._file_view.store, self.pickled_contents.copy())
+            self._pickled_table = self._publish_pickled_values()
             tables.append(self._pickled_table)
         if not tables:
             return NO_CONTENT
         tree = build_tree(encode_task_tree(tables))
         (self._file_view.store.put_trees if unsaved_trees is None else unsaved_trees.extend)([tree])
         return tree.content
+
+    def _publish_pickled_values(self) -> TaskTable:
+        """Recompute the lost or omitted results among them first."""
+        store, contents = self._file_view.store, self.pickled_contents.copy()
+        table = publish_pickled_values(store, contents)
+        if not (digests := get_roots(contents.difference(table.results))):
+            return table
+        error = ContentMissingError("The store lacks a result that the cell has pickled", tuple(digests))
+        store.run(self._get_evaluator().lineage.recover_results(error, requires_all=False))
+        return publish_pickled_values(store, contents)
 
     def start_discard_check(self, name: str, fingerprint: Digest) -> None:
         """Ask, while the tasks run, what the summary of the function `name` will need to explain them."""

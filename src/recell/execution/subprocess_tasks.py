@@ -1,7 +1,7 @@
 """Lets the processes that a cell or a task has started report their tasks, so that its task tree has them.
 
 Such a process is a client of its own. It appends its results to a file that an environment variable names.
-Work whose process connects to a cluster is volatile, so only volatile work looks for the file.
+The values that it pickles take the same way, as the results of a table without fingerprints.
 """
 
 import contextlib
@@ -13,11 +13,13 @@ import msgspec
 
 from recell.cluster.embedded import get_home_directory
 from recell.execution.force_ids import export_variable, get_variable
-from recell.formats.task_tree import TaskTable
+from recell.formats.content import Content
+from recell.formats.task_tree import PICKLED_TABLE_NAME, TaskTable
 from recell.tracing.scope import suspend_tracing
 
 _VARIABLE_NAME = b"RECELL_PARENT_WORK"
 
+_parent_ids: set[int] = set()  # Of this process and its ancestors, those that have forked.
 _table_decoder = msgspec.json.Decoder(TaskTable)
 
 
@@ -46,12 +48,20 @@ def export_parent_work(cluster_id: str, namespace: str) -> None:
     export_variable(_VARIABLE_NAME, _encode_work(os.getpid(), cluster_id, namespace))
 
 
-def find_parent_work(cluster_id: str) -> ParentWork | None:
-    """Return the work on the cluster `cluster_id` that an ancestor of this process is running."""
+def find_parent_work(cluster_id: str = "") -> ParentWork | None:
+    """Return the work that an ancestor of this process is running, unless it has another `cluster_id`."""
     if not (value := get_variable(_VARIABLE_NAME)):
         return None
     work = msgspec.json.decode(value, type=ParentWork)
-    return work if work.process_id != os.getpid() and work.cluster_id in ("", cluster_id) else None
+    is_foreign = cluster_id and work.cluster_id and cluster_id != work.cluster_id
+    return None if is_foreign or work.process_id == os.getpid() else work
+
+
+def has_forked() -> bool:
+    return os.getpid() in _parent_ids
+
+
+os.register_at_fork(after_in_parent=lambda: _parent_ids.add(os.getpid()))
 
 
 def append_tables(work: ParentWork, tables: list[TaskTable]) -> None:
@@ -65,15 +75,15 @@ def append_tables(work: ParentWork, tables: list[TaskTable]) -> None:
             file.write(b"\n" + msgspec.json.Encoder().encode_lines(tables))
 
 
-def take_reported_tables() -> list[TaskTable]:
-    """Return what the descendants of this process have reported since the last call, by function."""
+def take_reports() -> tuple[list[TaskTable], list[Content]]:
+    """Return the tasks and the pickled values that descendants have reported since the last call."""
     tables: dict[str, TaskTable] = {}
     path = _choose_report_path(os.getpid())
     with suspend_tracing():
         try:
             file = open(path, "rb")  # noqa: SIM115
-        except OSError:  # A process that could not write the file has printed a notice.
-            return []
+        except OSError:  # A process that could not write the file has said so.
+            return [], []
         with file:
             os.unlink(path)
             for line in file:
@@ -84,4 +94,5 @@ def take_reported_tables() -> list[TaskTable]:
                     table.variants += part.variants
                     table.results += part.results
                     table.subtrees += part.subtrees
-    return list(tables.values())
+    pickled = tables.pop(PICKLED_TABLE_NAME, None)
+    return list(tables.values()), pickled.results if pickled else []

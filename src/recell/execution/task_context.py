@@ -40,6 +40,7 @@ class TaskContext(msgspec.Struct):
     has_nested_changes: bool = False  # As in TaskDetails.
     replaced_digests: dict[str, bytes] = {}  # By path, before a nested task first replaced that input.
     absent_inputs: set[Observation] = set()  # As in TaskDetails.
+    pickled_contents: set[Content] = set()  # Those that it gave to another pickler.
     has_lock: bool = False
     wait_count: int = 0
     wait_lock: threading.Lock = msgspec.field(default_factory=threading.Lock)

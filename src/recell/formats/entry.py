@@ -89,6 +89,13 @@ def make_verdict_key(cell: Entry) -> Key:
     return make_key(EntryKind.TASK, hash_parts(b"verdict", msgspec.msgpack.encode(cell)))
 
 
+def make_legacy_verdict_key(fingerprint: Digest, cell: Entry, namespace: str) -> Key:
+    """Return the key under which releases before 0.4.0 saved the verdict on `cell`."""
+    return make_key(
+        EntryKind.CELL, hash_parts(b"verdict", fingerprint, msgspec.msgpack.encode(cell)), namespace
+    )
+
+
 def make_proof_variant(position: bytes, namespace: str) -> bytes:
     """The variant names `namespace` for GC, because a key does not show it."""
     return b"%s%s\0%s" % (_PROOF_PREFIX, namespace.encode(), position) if namespace else position

@@ -15,7 +15,7 @@ from recell.client.dask import integration
 from recell.client.failed_searches import iterate_failed_searches
 from recell.client.task_log import TaskLog
 from recell.execution.force_ids import export_force_id_path, share_force_id
-from recell.execution.subprocess_tasks import export_parent_work, take_reported_tables
+from recell.execution.subprocess_tasks import export_parent_work, take_reports
 from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.entry import Entry
@@ -388,8 +388,10 @@ class CellRecorder:
         if error is not None or any(message.type == "error" for message in messages):
             capture.record.volatile_reasons.insert(0, EXCEPTION_REASON)
         capture.record.volatile_reasons += self.interpreter.replayer.list_volatile_reasons(capture.record)
-        if capture.record.volatile_reasons:
-            cell.tasks.subprocess_tables += take_reported_tables()
+        subprocess_tables, pickled_contents = take_reports()
+        cell.tasks.pickled_contents.update(pickled_contents)
+        if capture.record.volatile_reasons:  # Otherwise no process of this cell has connected to the cluster.
+            cell.tasks.subprocess_tables += subprocess_tables
         reasons = [
             item for item in capture.record.volatile_reasons if item.kind is not VolatileKind.UNSAVED_VARIABLE
         ]

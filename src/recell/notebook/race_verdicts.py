@@ -7,7 +7,7 @@ on a cell entry for as long as that entry.
 
 from recell.client.session import Session
 from recell.formats.checkpoint import IndexedEntry
-from recell.formats.entry import Entry, Key, make_verdict_key
+from recell.formats.entry import Entry, Key, make_legacy_verdict_key, make_verdict_key
 from recell.formats.history import find_variant
 from recell.formats.merkle import build_tree
 from recell.formats.records import encode_record, load_record
@@ -26,7 +26,9 @@ def propose_verdict(session: Session, cell: IndexedEntry, has_won: bool, is_new:
     """
     store = session.store
     key, proposal = build_verdict(session, cell, has_won)
-    verdict = None if is_new else find_variant(store.lookup([key])[0], proposal.variant)
+    legacy_key = make_legacy_verdict_key(cell.fingerprint, cell.entry, session.namespace)
+    entries, legacy_entries = ([], []) if is_new else store.lookup([key, legacy_key])
+    verdict = find_variant(legacy_entries, b"") or find_variant(entries, proposal.variant)
     verdict = verdict or find_variant(store.publish([(key, proposal)])[0], proposal.variant)
     assert verdict is not None
     return load_record(store, verdict.result, bool)

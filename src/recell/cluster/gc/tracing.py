@@ -32,6 +32,7 @@ from recell.formats.entry import (
     EntryKind,
     Key,
     make_key,
+    make_legacy_verdict_key,
     make_proof_key,
     make_verdict_key,
 )
@@ -254,6 +255,8 @@ class Tracer:
         for indexed in checkpoint.index_entries:
             key = make_key(indexed.kind, indexed.fingerprint, namespace)
             yield marks.make_variant_mark(key, indexed.entry.variant)
+            if indexed.kind is EntryKind.CELL:
+                yield marks.ENTRY + make_legacy_verdict_key(indexed.fingerprint, indexed.entry, namespace)
 
 
 def _expand_task_tree(stream: IO[bytes], second_stream: IO[bytes], namespace: str) -> Iterator[Mark]:

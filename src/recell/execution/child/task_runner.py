@@ -29,7 +29,8 @@ from recell.execution.child.random_use import RandomUseDetector
 from recell.execution.child.worker_store import WorkerStore
 from recell.execution.force_ids import export_task_force_id
 from recell.execution.messages import TaskGroup
-from recell.execution.subprocess_tasks import export_parent_work, take_reported_tables
+from recell.execution.pickled_values import MISSING_VALUE_REASON, publish_pickled_values
+from recell.execution.subprocess_tasks import export_parent_work, has_forked, take_reports
 from recell.execution.task_context import TaskContext, set_task_context
 from recell.fingerprint.files import set_file_resolver
 from recell.fingerprint.locators import restored_roots
@@ -195,13 +196,11 @@ class TaskRunner:
             self._save_result(serialized, record)
             for finalize in context.finalizers:
                 finalize()
-            if tracer.log and tracer.log.connections and (tables := take_reported_tables()):
-                tables[0].subtrees += filter(None, [context.task_tree])
-                (context.task_tree,) = self._store.put([encode_task_tree(tables)])
+            self._extend_task_tree(context)
             self._frame_readers.update_observations(details.observations, tracer.log, group.globals_digest)
         except BaseException as error:
             self._frame_readers.stop_detection()
-            take_reported_tables()  # They are not those of the next task.
+            take_reports()  # They are not those of the next task.
             self.is_reusable = not isinstance(error, RecellError | MemoryError)
             details.missing_digests = _find_missing_digests(error)
             if not details.missing_digests:
@@ -241,6 +240,18 @@ class TaskRunner:
             self.is_reusable = not details.failure and self._release_files(details.log)
             tracer.clear_open_handles()  # They are closed, or else the process exits.
         return record
+
+    def _extend_task_tree(self, context: TaskContext) -> None:
+        """Add the tasks of the task's subprocesses, and the values that it or they have pickled."""
+        log = self._tracer.log
+        tables, pickled_contents = take_reports() if has_forked() or (log and log.commands) else ([], [])
+        if contents := context.pickled_contents.union(pickled_contents):
+            tables.append(publish_pickled_values(self._store, contents))
+            if len(tables[-1].results) < len(contents):
+                context.volatile_reasons.append(MISSING_VALUE_REASON)
+        if tables:
+            tables[0].subtrees += filter(None, [context.task_tree])
+            (context.task_tree,) = self._store.put([encode_task_tree(tables)])
 
     def _await_survivors(self) -> bool:
         """Wait for the programs that the task left running, and return whether any process remains.

@@ -6,7 +6,7 @@
 
 **Fix.** `server/coordinator_space.py`. Only runs grow without bound, so a new run is refused from 85% of the quota in use, and the rest is the reserve of all other writes.
 Every store node measures every 10 s, and after admitting a thousandth of the quota. Near the limit a node compacts old revisions: after a prune, after it admitted runs,
-and otherwise every 10 minutes, because a compaction fails the paged reads in progress. It defragments a member whose file has reached 95%, since that file never shrinks.
+and otherwise every 10 minutes, because a compaction fails the paged reads in progress. Any node, since no failover works at the quota, defragments a member whose file has reached 95%, since that file never shrinks.
 
 **Rejected.** A prune of deletions alone. Without its session a delayed copy could drop later runs, and with no lease the cluster would be down in any case.
 

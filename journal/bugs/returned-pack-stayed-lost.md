@@ -8,6 +8,10 @@ If the pack was in the log's unflushed tail, the node also cleared its intact in
 **Fix.** A blob that is dropped because its bytes are absent keeps its location in a row of its own. A start or compaction that finds the bytes stores it again, and requests its repair.
 The repair matters: without it, a primary would confirm a blob that its backup lacks. An absent pack of the tail stops the start, like an absent run.
 
+**The last pack.** The independent test of this fix removed the one pack to which no later group refers. The node reused its number, and the returned pack then counted as damage.
+The file `packs.newest` now names that pack, at the cost of two fsyncs for each pack. Flushing the index at each new pack was rejected, because it leaves a gap of half a second.
+A last pack that is only cut short still looks like a torn write; the disk marks of its partners reveal it.
+
 **Rejected.** Refusing to start without any pack, which would take the self-repair from replicated nodes. Reading a returned pack's groups, which also brings back what GC deleted.
 
 **Test.** `test_blobs_return_with_their_pack` and `test_absent_pack_of_the_unflushed_log_can_be_put_back`.

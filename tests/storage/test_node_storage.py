@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -161,11 +162,15 @@ def test_compaction_returns_space_while_readers_never_miss(tmp_path):
     run_with_storage(tmp_path, scenario)
 
 
-@pytest.mark.parametrize("free_mib", [1, 5])
+@pytest.mark.parametrize("free_mib", [1, 2, 5])
 def test_compaction_needs_no_room_for_a_whole_pack(tmp_path, free_mib):
     async def scenario(storage):
-        blobs, digests = await write_blobs(storage, 200, 100_000)
-        storage.engine.delete_blobs(digests[::4])
+        blobs = [create_random_blob(random.Random(seed), 100_000) for seed in range(200)]
+        digests = [blob.digest for blob in blobs]
+        for start in range(0, 200, 25):
+            storage.engine.put_blobs(blobs[start : start + 25])
+            await storage.sync()
+        storage.engine.delete_blobs(digests[3::4])
         await storage.sync()
         files = storage.engine.files
         capacity, write = files.get_used_bytes() + (free_mib << 20), files.write
@@ -177,9 +182,12 @@ def test_compaction_needs_no_room_for_a_whole_pack(tmp_path, free_mib):
         files.write, files.get_free_bytes = write_within_capacity, lambda: capacity - files.get_used_bytes()
         await compact_packs(storage)
         assert (files.get_used_bytes() < 1.02 * 150 * 100_000) == (free_mib == 5)
-        return [None if index % 4 == 0 else blob for index, blob in enumerate(blobs)], digests
+        del blobs[3::4], digests[3::4]
+        return blobs, digests
 
     expected, digests = run_with_storage(tmp_path, scenario)
+    assert run_with_storage(tmp_path, lambda storage: storage.read_blobs(digests)) == expected
+    shutil.rmtree(tmp_path / "index")
     assert run_with_storage(tmp_path, lambda storage: storage.read_blobs(digests)) == expected
 
 
@@ -188,6 +196,9 @@ def test_compaction_needs_no_room_for_a_whole_pack(tmp_path, free_mib):
 def test_blobs_return_with_their_pack(tmp_path, kept_size, is_running):
     async def write_and_flush(storage):
         written = await write_blobs(storage)
+        for _ in range(2):  # The log then ends in another pack.
+            storage.engine.end_pack()
+            await storage.sync()
         await storage.flush_index()
         return written
 
@@ -212,7 +223,8 @@ def test_blobs_return_with_their_pack(tmp_path, kept_size, is_running):
     assert run_with_storage(tmp_path, lambda storage: storage.read_blobs(digests)) == blobs
 
 
-def test_absent_pack_of_the_unflushed_log_can_be_put_back(tmp_path):
+@pytest.mark.parametrize("later_pack_count", [0, 1])
+def test_absent_pack_of_the_unflushed_log_can_be_put_back(tmp_path, later_pack_count):
     async def write_three_packs(storage):
         for value in (b"flushed", b"second", b"third"):
             storage.engine.put_records([(KEY, value)])
@@ -220,7 +232,7 @@ def test_absent_pack_of_the_unflushed_log_can_be_put_back(tmp_path):
             await storage.sync()
             if value == b"flushed":
                 await storage.flush_index()
-        return tmp_path / "packs" / f"{pack - 1:08d}.pack"
+        return tmp_path / "packs" / f"{pack - later_pack_count:08d}.pack"
 
     path = run_with_storage(tmp_path, write_three_packs)
     path.rename(tmp_path / "moved")

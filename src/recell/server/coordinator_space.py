@@ -21,25 +21,23 @@ FILE_LIMIT_FRACTION = 0.95
 MEASUREMENT_FRACTION = 0.001
 # Reclaiming interrupts long reads, so it is repeated only after this time or a change of runs.
 RECLAIM_INTERVAL = 600.0
+FILE_RECLAIM_INTERVAL = 30.0
 
 
 class CoordinatorSpaceMonitor:
-    """The node that `is_responsible` reports the space. One that is not `is_serving` also reclaims it."""
+    """The node that `is_responsible` reports the space."""
 
-    def __init__(
-        self, coordinator: Coordinator, is_responsible: Callable[[], bool], is_serving: Callable[[], bool]
-    ) -> None:
+    def __init__(self, coordinator: Coordinator, is_responsible: Callable[[], bool]) -> None:
         self._coordinator = coordinator
         self._is_responsible = is_responsible
-        self._is_serving = is_serving
         self._space: Space | None = None
         self._admitted_bytes = 0
-        self._next_reclaim_time = -math.inf
+        self._reclaim_time = -math.inf
         self._lock = asyncio.Lock()
 
     async def run(self) -> None:
         while True:
-            await self._update_space(may_reclaim=self._is_responsible() or not self._is_serving())
+            await self._update_space(may_reclaim=self._is_responsible())
             await asyncio.sleep(POLL_INTERVAL)
 
     async def admit_run(self, size: int) -> None:
@@ -51,11 +49,11 @@ class CoordinatorSpaceMonitor:
         if self._space and _is_full(self._space):
             raise StorageFullError(f"The run was not committed: {describe_shortage(self._space)}")
         self._admitted_bytes += size
-        self._next_reclaim_time = -math.inf
+        self._reclaim_time = -math.inf
 
     async def reclaim_dropped_runs(self) -> None:
         """Return the space of runs that this node has just dropped, if new runs need it."""
-        self._next_reclaim_time = -math.inf
+        self._reclaim_time = -math.inf
         if self._space and describe_shortage(self._space):
             await self._update_space(may_reclaim=True)
 
@@ -72,15 +70,16 @@ class CoordinatorSpaceMonitor:
         return None, describe_shortage(self._space) if self._space and self._is_responsible() else ""
 
     async def _update_space(self, *, may_reclaim: bool) -> None:
-        """A failed measurement leaves the last one in place."""
+        """Any node reclaims a full file, because no failover can replace the responsible node then."""
         with contextlib.suppress(ClusterUnavailableError):
             self._admitted_bytes = 0
             space = self._space = await self._coordinator.measure_space() or self._space
-            if may_reclaim and space and (_is_full(space) or _is_file_full(space)):
+            if space and (_is_file_full(space) or (may_reclaim and _is_full(space))):
+                interval = FILE_RECLAIM_INTERVAL if _is_file_full(space) else RECLAIM_INTERVAL
                 async with self._lock:
-                    if time.monotonic() >= self._next_reclaim_time:
+                    if time.monotonic() >= self._reclaim_time + interval:
                         await self._coordinator.reclaim_space(FILE_LIMIT_FRACTION)
-                        self._next_reclaim_time = time.monotonic() + RECLAIM_INTERVAL
+                        self._reclaim_time = time.monotonic()
                     self._space = await self._coordinator.measure_space() or self._space
 
 

@@ -91,11 +91,7 @@ async def add_store_services(
     services.add(CoreTimeRecorder(coordinator, node.id, queue.get_core_seconds))
     services.add(QuotaService(store, coordinator, backups.update_backup))
     space = services.add(
-        CoordinatorSpaceMonitor(
-            unguarded_coordinator,
-            lambda: store.is_primary(COLLECTOR_NAME),
-            lambda: bool(store.get_metrics()["ready"]),
-        )
+        CoordinatorSpaceMonitor(unguarded_coordinator, lambda: store.is_primary(COLLECTOR_NAME))
     )
     services.add(ChangeLogService(store, coordinator, backups))
     services.add(

@@ -1,11 +1,14 @@
 """Returning disk space: copy a pack's live blobs to the end of the log, then remove the pack."""
 
+import bisect
 import contextlib
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Iterable
 
 from recell.formats.batches import split_by_size
 from recell.formats.digest import Digest
+from recell.storage.files import PackFiles
+from recell.storage.log import LogPosition, read_groups
 from recell.storage.node_storage import AsyncStorage
 from recell.storage.reads import UnreadableBlobsError
 from recell.storage.rows import Location
@@ -19,6 +22,7 @@ LOGGED_ROW_SIZE = 61
 MAX_BLOBS_PER_PASS = 250_000
 # Copies leave this many bytes for deletions, which cannot be written behind a group that does not fit.
 MIN_FREE_BYTES = 1 << 20
+MIN_CUT_SIZE = 1 << 19
 
 
 async def compact_packs(storage: AsyncStorage) -> int:
@@ -68,29 +72,39 @@ async def _rewrite_packs(storage: AsyncStorage, packs: list[int]) -> None:
 
 
 async def _rewrite_pack(storage: AsyncStorage, pack: int, locations: dict[Digest, Location]) -> None:
-    """While the live blobs do not fit on the disk, copy them from the pack's end, and cut that off."""
-    engine, batches = storage.engine, deque(split_reads(locations))
-
-    def measure_copies(digests: Iterable[Digest]) -> int:
-        return sum(locations[digest].size + LOGGED_ROW_SIZE for digest in digests)
-
-    def has_space(size: int) -> bool:
-        return size + MIN_FREE_BYTES <= engine.files.get_free_bytes() - engine.pending_bytes
-
-    remaining_size = measure_copies(locations)
-    while batches:
-        if has_space(remaining_size):
-            digests = batches.popleft()
-        else:
-            digests = batches.pop()
-            await _release_space(storage, pack, locations[digests[-1]].end_offset)
-            if not has_space(measure_copies(digests)):
+    """If the live blobs do not fit on the disk, copy those of one group at a time, and cut that off."""
+    parts = [(0, locations)]
+    if not _has_space(storage, locations.values()):
+        parts = await storage.run_blocking(lambda: _split_by_group(storage.engine.files, pack, locations))
+    for start, part in reversed(parts):
+        if not _has_space(storage, part.values()):
+            return
+        for digests in split_reads(part):
+            if not _has_space(storage, map(part.__getitem__, digests)):  # Other writers share the disk.
                 return
-        engine.move_blobs([blob for blob in await storage.read_blobs(digests) if blob])
-        async with storage.pacer.pace_writes():
-            await storage.sync()
-        remaining_size -= measure_copies(digests)
-    await _release_space(storage, pack, 0)
+            storage.engine.move_blobs([blob for blob in await storage.read_blobs(digests) if blob])
+            async with storage.pacer.pace_writes():
+                await storage.sync()
+        await _release_space(storage, pack, start)
+
+
+def _has_space(storage: AsyncStorage, locations: Iterable[Location]) -> bool:
+    size = sum(location.size + LOGGED_ROW_SIZE for location in locations)
+    return not size or size + MIN_FREE_BYTES <= storage.engine.measure_space().free_bytes
+
+
+def _split_by_group(
+    files: PackFiles, pack: int, locations: dict[Digest, Location]
+) -> list[tuple[int, dict[Digest, Location]]]:
+    """Return parts of `pack` with their offsets. A salvage finds blobs by the rows that end their group."""
+    starts = [0]
+    for group in read_groups(files, {pack: files.list_packs().get(pack, 0)}, LogPosition(pack, 0)):
+        if group.start.offset - starts[-1] >= MIN_CUT_SIZE:
+            starts.append(group.start.offset)
+    parts: list[tuple[int, dict[Digest, Location]]] = [(start, {}) for start in starts]
+    for digest, location in locations.items():
+        parts[bisect.bisect(starts, location.offset) - 1][1][digest] = location
+    return parts
 
 
 async def _release_space(storage: AsyncStorage, pack: int, size: int) -> None:

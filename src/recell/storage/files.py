@@ -12,7 +12,13 @@ from recell.formats.digest import Buffer
 from recell.formats.errors import InvalidInputError
 from recell.formats.memory import allocate_uninitialized
 from recell.formats.system_calls import read_page_cache
-from recell.storage.durability import create_directory, resize_file
+from recell.storage.durability import (
+    create_directory,
+    is_disk_full,
+    resize_file,
+    sync_directory,
+    write_file_durably,
+)
 from recell.storage.lock_files import is_machine_local, open_lock_file
 from recell.storage.pack_writer import PackWriter
 
@@ -78,6 +84,15 @@ class PackDirectory:
             self.close()
             raise InvalidInputError(f"{directory} is in use by another store node") from None
         self._pack_sizes = self.list_packs()
+        # Only this file reveals the absence of the log's end, to which no later group refers.
+        self._newest_path = directory.with_suffix(".newest")
+        self._newest_pack = self._read_newest_pack()
+        if self._newest_pack > max(self._pack_sizes, default=0):
+            self.close()
+            raise InvalidInputError(
+                f"{self._get_path(self._newest_pack)} is missing. Put it back, or delete "
+                f"{self._newest_path} to give up the writes that it holds"
+            )
 
     def close(self) -> None:
         for writer in [self._writer, *self._slot_writers.values()]:
@@ -96,6 +111,13 @@ class PackDirectory:
     def write(self, pack: int, offset: int, buffers: Sequence[Buffer]) -> None:
         self._writer.write(self._get_path(pack), offset, buffers)
         self._pack_sizes[pack] = offset + sum(map(len, buffers))
+        if pack > self._newest_pack:
+            try:
+                write_file_durably(self._newest_path, [b"%d\n" % pack] * 2, 0o600)
+            except OSError as error:
+                if not is_disk_full(error):
+                    raise
+            self._newest_pack = pack
 
     def read(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
         if all(
@@ -121,6 +143,10 @@ class PackDirectory:
         os.fsync(self._descriptor)
 
     def remove(self, pack: int) -> None:
+        if pack >= self._newest_pack:
+            self._newest_path.unlink(missing_ok=True)
+            sync_directory(self._newest_path.parent)
+            self._newest_pack = 0
         # Truncation frees the space even if the writer still has the file open.
         os.truncate(self._get_path(pack), 0)
         os.unlink(self._get_path(pack))
@@ -144,6 +170,13 @@ class PackDirectory:
 
     def get_used_bytes(self) -> int:
         return sum(self._pack_sizes.copy().values())  # Another thread may add a pack.
+
+    def _read_newest_pack(self) -> int:
+        """Return 0 if the file is absent or damaged. It has the number twice."""
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            (number,) = set(self._newest_path.read_bytes().split())
+            return int(number)
+        return 0
 
     def _read_directly(self, pack: int, extents: Sequence[tuple[int, int]]) -> list[Buffer]:
         """Read with O_DIRECT, which needs aligned offsets, sizes and buffers."""

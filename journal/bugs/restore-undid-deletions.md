@@ -10,7 +10,8 @@
 (`repeat_prunes`). Filtering during the merges was rejected: they run concurrently, so one could add a run after another had seen its event.
 
 **A trap.** `restore` into an intact coordinator brings a deleted notebook back on purpose, and a later recovery would have deleted it again. Such runs now get a new commit id and a
-slightly later time, and the running nodes save a backup at once.
+slightly later time, and the running nodes save a backup at once. The independent test of this fix undid a deletion while the nodes were stopped, and lost the notebook in the next recovery.
+A starting node therefore saves a backup too, if its own precedes the last restore.
 
 **What remains.** A deletion needs no change copy, because it must work on full disks, and earlier releases listed no commits. Those are still undone, which loses nothing.
 Removed pins and imports also return, until GC removes them again.

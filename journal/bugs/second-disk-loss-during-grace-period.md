@@ -12,6 +12,10 @@ already ended with the epoch when the node returned. `cluster status` no longer 
 **Rejected.** A setting: no default above a few seconds is safe, and few operators would change it. No period at all: each rolling restart would
 copy data that is then erased.
 
+**A regression.** The independent test of this fix stopped one of three nodes that were over two thirds full. Within 10 s the substitutes had been filled to their reserves, and all new work failed.
+For the first 10 minutes, which is the former period, old blobs now leave a quarter of the space that a substitute had above its reserve. After that a second copy matters more, as before.
+(`test_short_outage_leaves_room_for_new_work`)
+
 **What remains.** Data whose two disks fail before it has been copied is lost. No rule can help there; `replicas = 3` does.
 
 **Cost.** An outage or eviction of more than 5 s now copies data, and the returning node receives the finished partitions' entries again. Not measured on a large store.

@@ -7,6 +7,7 @@ import itertools
 import pytest
 
 from recell.cluster import store_service
+from recell.cluster.replication import copy_space
 from recell.formats.errors import StorageFullError
 from recell.storage import compaction
 from tests.cluster.replication.test_changed_disks import restart_with_disk
@@ -22,6 +23,7 @@ CAPACITY = 4 * RESERVE
 def small_disks(monkeypatch):
     monkeypatch.setattr(store_service, "RESERVED_BYTES", RESERVE)
     monkeypatch.setattr(compaction, "MIN_FREE_BYTES", RESERVE // 64)
+    monkeypatch.setattr("recell.cluster.replication.reconciler.BLOB_BATCH_BYTES", RESERVE // 16)
     monkeypatch.setattr("recell.cluster.replication.primary.SMALL_UPLOAD_SIZE", 10_000)
     monkeypatch.setattr("tests.support.gc_simulation.RESULT_SIZE", 100_000)
 
@@ -101,3 +103,18 @@ async def test_node_of_a_full_cluster_catches_up_or_is_refilled(is_disk_replaced
         await cluster.wait_until_stable()
         check_replicas_equal(cluster)
         assert await user.store.get_blobs([blob.digest for blob in blobs]) == blobs
+
+
+@simulated
+async def test_short_outage_leaves_room_for_new_work():
+    async with create_gc_cluster(partition_count=12) as cluster:
+        user = await SimulatedUser.connect(cluster)
+        await user.run_notebook("old", tuple(range(400)))
+        for node in cluster.nodes.values():  # A substitute would need half of what it has.
+            set_capacity(node.disk, RESERVE + node.disk.get_used_bytes() * 4 // 3)
+        cluster.nodes["store-2"].crash()
+        await asyncio.sleep(120)
+        assert not cluster.placement.is_clean
+        await user.verify_checkpoint(await user.run_notebook("new", (-1, -2)))
+        await asyncio.sleep(copy_space.SHORT_OUTAGE_DURATION)
+        assert cluster.nodes["store-0"].disk.get_free_bytes() < RESERVE

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import json
 import shutil
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -159,8 +160,8 @@ def test_outdated_backup_of_a_node_does_not_undo_a_deletion(create_cluster, tmp_
     assert list_names(cluster) == []
 
 
-@pytest.mark.parametrize("is_undeleted", [False, True])
-def test_restore_of_an_old_backup_keeps_later_deletions(create_cluster, tmp_path, is_undeleted):
+@pytest.mark.parametrize("undeletion", [None, "running", "stopped"])
+def test_restore_of_an_old_backup_keeps_later_deletions(create_cluster, tmp_path, undeletion):
     cluster = create_cluster(workers=0)
     for name in ("deleted", "pruned"):
         commit_notebook(cluster, tmp_path, name)
@@ -168,30 +169,30 @@ def test_restore_of_an_old_backup_keeps_later_deletions(create_cluster, tmp_path
     cluster.run_recell("run", tmp_path / "deleted.ipynb", "--name", "pruned")
     cluster.run_recell("prune", "pruned", "--keep", "1")
     cluster.run_recell("delete", "deleted")
-    if is_undeleted:
+    if undeletion == "stopped":
+        cluster.stop()
+    if undeletion:
         cluster.run_recell("cluster", "restore", tmp_path / "backup.json")
+        cluster.start()
     expected = read_history(cluster, "pruned")
+    cluster.kill_nodes()
     replace_coordinator(cluster, tmp_path / "backup.json")
     cluster.start()
-    assert list_names(cluster) == ["deleted"] * is_undeleted + ["pruned"]
+    assert list_names(cluster) == ["deleted"] * bool(undeletion) + ["pruned"]
     assert read_history(cluster, "pruned") == expected
     cluster.run_recell("gc", "--keep-unused", "0s")
     cluster.run_recell("fsck")
 
 
-def test_drain_leaves_a_backup_of_each_commit_on_the_remaining_nodes(create_cluster, tmp_path):
+def test_drain_leaves_a_backup_of_each_commit_on_the_remaining_nodes(create_cluster):
     cluster = create_cluster(stores=5, workers=0)
-    cluster.run_recell("cluster", "backup", tmp_path / "backup.json")
     replicas = wait_for_collector_replicas(cluster)
     (address,) = [node.address for node in cluster.config.store_nodes if node.id == replicas[0]]
     asyncio.run(commit_empty_run(cluster, address))
     cluster.run_recell("cluster", "drain", *replicas)
-    cluster.kill_nodes()
-    replace_coordinator(cluster, tmp_path / "backup.json")
-    cluster.start()
-    assert [ref.head.name for ref in call_all_stores(cluster.config, messages.LIST_NOTEBOOKS, None)[0]] == [
-        "first"
-    ]
+    paths = [Path(node.data_dir, coordinator_backup.BACKUP_FILE_NAME) for node in cluster.config.store_nodes]
+    backups = [coordinator_backup.load_backup(path, cluster.config.cluster_id) for path in paths]
+    assert sum(NOTEBOOKS.make_key("first") in records for records in backups) >= 2
 
 
 def wait_for_collector_replicas(cluster):

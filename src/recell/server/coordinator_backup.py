@@ -275,12 +275,15 @@ class BackupService:
 
     async def reconcile_backup(self, records: dict[str, bytes]) -> None:
         """Preserve what the `records` of this node's backup have in addition to a restored older backup."""
-        snapshot = await self._coordinator.read(RESTORE_NUMBER_KEY, REVOCATION_PREFIX)
+        snapshot = await self._coordinator.read(RESTORE_NUMBER_KEY, REVOCATION_PREFIX, _RESTORE_MARKER_KEY)
         for key, value in records.items():
             if key.startswith(REVOCATION_PREFIX) and key not in snapshot.records:
                 await self._coordinator.transact({}, {key: value})
         await self._restore_later_changes(records)
         if records and records.get(RESTORE_NUMBER_KEY) == snapshot.get_value(RESTORE_NUMBER_KEY):
+            # A restore may have brought back a notebook that `records` list as deleted.
+            if not _get_vector(records).includes_vector(_compute_vector(snapshot)):
+                await self.update_backup()
             return
         if records:
             superseded_path = self._path.with_name(SUPERSEDED_BACKUP_FILE_NAME)

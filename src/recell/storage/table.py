@@ -55,6 +55,10 @@ class Table:
         """Unlike `unflushed_row_count`, this includes the rows of a flush in progress."""
         return sum(len(rows.changes) for rows in self._durable)
 
+    @property
+    def pending_row_count(self) -> int:
+        return sum(map(len, self._pending))
+
     def get(self, keys: list[bytes]) -> list[bytes | None]:
         if keys != self._last_keys:
             self._last_values, self._last_keys = self._read_values(keys), keys.copy()
@@ -100,6 +104,15 @@ class Table:
             rows += sorted((key, value) for key, value in merged.items() if value is not None and key < end)
             start = end
         return rows[:limit]
+
+    def iterate_pending_changes(self) -> Iterator[tuple[bytes, bytes | None, bytes | None]]:
+        """Yield the key, the durable value and a later value for each change that the log does not hold."""
+        for changes in self._pending:
+            with self.detect_corruption():
+                values = self._index.get(list(changes))
+            for recent in self._durable:
+                values = list(map(recent.changes.get, changes, values))
+            yield from zip(changes, values, changes.values(), strict=True)
 
     def apply(self, changes: Changes) -> None:
         self._pending[-1].update(changes)

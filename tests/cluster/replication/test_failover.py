@@ -11,7 +11,7 @@ from recell.rpc.credential import Identity
 from tests.support.simulation.cluster import SimulatedCluster, SimulatedNode
 from tests.support.simulation.coordinator import COORDINATOR_HOST
 from tests.support.simulation.loop import get_time, simulated, wait_until
-from tests.support.simulation.scenarios import expect_unavailable
+from tests.support.simulation.scenarios import FIRST_ENTRY, KEY, expect_unavailable
 from tests.support.simulation.store_workload import check_replicas_equal, create_blob, create_key
 
 
@@ -156,17 +156,35 @@ async def test_reads_continue_after_an_immediate_restart_beside_a_full_disk(rest
         await data.verify()
 
 
-@pytest.mark.xfail(strict=True, raises=StorageFullError, reason="the recovery needs a write on the full disk")
 @simulated
 async def test_reads_continue_when_one_of_two_nodes_restarts_beside_a_full_disk():
     async with SimulatedCluster(store_count=2) as cluster:
-        data = await StoredData(cluster, await cluster.connect_client()).write()
+        data = await StoredData(cluster, client := await cluster.connect_client()).write()
         cluster.nodes["store-1"].disk.free_bytes = 0
         cluster.nodes["store-0"].crash()
         await asyncio.sleep(5)
         cluster.nodes["store-0"].start()
         await asyncio.sleep(10)
         await data.verify()
+        assert await client.confirm_blobs([blob.digest for blob in data.blobs]) == []
+
+
+@pytest.mark.parametrize("replica_index", [0, 1])
+@simulated
+async def test_entry_that_a_full_disk_refused_is_not_revealed_after_a_restart(replica_index):
+    async with SimulatedCluster(store_count=2, partition_count=1) as cluster:
+        client = await cluster.connect_client()
+        await client.publish([(KEY, FIRST_ENTRY)])
+        nodes = cluster.get_replicas(KEY)
+        nodes[replica_index].disk.get_free_bytes = lambda: 1 << 40  # The disk fills after the check.
+        nodes[replica_index].disk.free_bytes = 0
+        with pytest.raises(StorageFullError):
+            await client.publish([(KEY, Entry(b"variant", b"refused"))])
+        nodes[1 - replica_index].crash()
+        nodes[1 - replica_index].start()
+        await asyncio.sleep(10)
+        with pytest.raises(StorageFullError):
+            await client.lookup([KEY])
 
 
 @pytest.mark.parametrize("store_count", [5, 12])

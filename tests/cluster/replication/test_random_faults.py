@@ -2,7 +2,7 @@
 
 import pytest
 
-from recell.cluster.replication import differences, entry_lists, planner
+from recell.cluster.replication import differences, entry_lists, grace, planner
 from recell.cluster.replication.backup import Backup
 from recell.cluster.replication.holdings import Holdings
 from recell.cluster.replication.log_trimming import LogTrimmer
@@ -13,7 +13,12 @@ from recell.storage.node_storage import AsyncStorage
 from tests.support.simulated_disk import simulate_cold_index
 from tests.support.simulation import linearizability
 from tests.support.simulation.loop import run_simulation
-from tests.support.simulation.store_workload import simulate_catch_up, simulate_faults, simulate_refills
+from tests.support.simulation.store_workload import (
+    simulate_catch_up,
+    simulate_faults,
+    simulate_large_store,
+    simulate_refills,
+)
 
 
 async def skip_step(*arguments):
@@ -57,6 +62,12 @@ def test_slow_nodes_cost_no_right_answer(seed):
 @pytest.mark.parametrize("seed", range(6))
 def test_catching_up_from_logs_loses_nothing(seed):
     run_simulation(simulate_catch_up(seed))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_catching_up_with_the_default_grace_period_loses_nothing(seed):
+    with simulate_large_store(grace_period=grace.MAX_GRACE_PERIOD):
+        run_simulation(simulate_faults(seed, has_restarts=True))
 
 
 @pytest.mark.parametrize("seed", [5, 6])

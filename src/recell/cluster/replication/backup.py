@@ -15,7 +15,7 @@ from recell.cluster.replication.disk_marks import DiskMarks
 from recell.cluster.replication.messages import ReadRequest, ScanRequest, StreamKind, WriteBatch, WriteReceipt
 from recell.cluster.replication.recent_writes import RecentWrites
 from recell.cluster.replication.records import Record, get_version
-from recell.cluster.replication.replica_io import apply_blobs, apply_records, verify_blobs
+from recell.cluster.replication.replica_io import apply_blobs, apply_records, sync_contents, verify_blobs
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.cluster.store_messages import BLOB_BATCH_BYTES
 from recell.formats.blob import Blob
@@ -93,12 +93,13 @@ class Backup:
         )
 
     async def _receive_batch(self, batch: WriteBatch, peer: Connection) -> WriteReceipt:
+        is_synced = True
         if batch.kind == StreamKind.DISK_MARKS:
             self._marks.record_marks(batch.sender, batch.disk_marks)
             await self._marks.save_marks()
         elif batch.kind != StreamKind.EPOCH_CHECKS:
             await self._apply_batch(batch)
-            await self._storage.sync()
+            is_synced = await sync_contents(self._storage)
         await self._storage.prefetch_rows(batch.missed_keys)
         await self._require_membership(batch.version)
         found_keys = list(itertools.compress(batch.missed_keys, self._engine.get_records(batch.missed_keys)))
@@ -107,6 +108,7 @@ class Backup:
             self._engine.measure_space(),
             found_keys,
             self._marks.get_own_mark(),
+            is_synced,
         )
 
     async def _apply_batch(self, batch: WriteBatch) -> None:

@@ -79,6 +79,8 @@ class WriteReceipt(msgspec.Struct, array_like=True):
     found_keys: list[Key] = []
     """Those `missed_keys` that the backup holds."""
     disk_mark: DiskMark = (0, 0)
+    is_synced: bool = True
+    """If False, the disk is full, and only the entries and blobs are durable. See `sync_contents`."""
 
 
 class ReadRequest(msgspec.Struct, array_like=True):

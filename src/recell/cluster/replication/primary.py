@@ -365,7 +365,12 @@ class Primary:
 
     async def _confirm_operation(self, operation: _Operation) -> None:
         if not self._replicator.is_committed(operation.names):
-            await self._replicator.commit(operation.kind, operation.indexes, operation.names)
+            # A version only has to exceed those on nodes that are not replicas at present.
+            partitions = [self._tracker.placement.partitions[index] for index in operation.indexes]
+            has_other_holders = any(len(item.holders) > len(item.replicas) for item in partitions)
+            await self._replicator.commit(
+                operation.kind, operation.indexes, operation.names, needs_versions=has_other_holders
+            )
         else:
             await self._replicator.verify_epochs(operation.indexes)
 

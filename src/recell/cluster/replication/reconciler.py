@@ -13,6 +13,7 @@ from recell.cluster.concurrency import run_concurrently
 from recell.cluster.gc.use_times import TIME_RESOLUTION
 from recell.cluster.placement import Member, NodeId, ObjectName, Partition
 from recell.cluster.replication import messages
+from recell.cluster.replication.copy_space import CopySpace
 from recell.cluster.replication.messages import ReadRequest, StreamKind
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.records import Record, is_written_since, replace_version
@@ -29,10 +30,6 @@ from recell.storage.node_storage import AsyncStorage
 
 # A read of an evicted node is repeated after this many seconds, unless the node has become unreachable.
 EVICTED_READ_TIMEOUT = 10.0
-# The parts of its reserve that a node keeps while it is filled. A disk may replace an equal one that was
-# slightly below its reserve. GC waits for a substitute's records, but they must not fill its disk.
-NEW_REPLICA_RESERVE_FRACTION = 0.75
-SUBSTITUTE_RECORDS_RESERVE_FRACTION = 0.125
 
 
 class BlobUnreachableError(ClusterUnavailableError):
@@ -62,6 +59,7 @@ class Reconciler:
         self._engine = storage.engine
         self._peers = peers
         self._replicator = replicator
+        self._space = CopySpace(tracker, replicator)
 
     async def reconcile_records(self, keys: Sequence[Key], *, will_reveal: bool) -> None:
         """`will_reveal` says that a client will see the records before the recovery has finished."""
@@ -215,9 +213,7 @@ class Reconciler:
         if not keys:
             return
         if not will_reveal:
-            await self._replicator.recheck_full_backups(group.indexes)
-            for node_id in set(partition.replicas) - set(partition.target):
-                self._replicator.check_node_space(node_id, SUBSTITUTE_RECORDS_RESERVE_FRACTION)
+            await self._space.check_record_backfill(partition, group.indexes)
         request = ReadRequest(group.version, keys)
         peer_records = await run_concurrently(
             self._peers.call(node_id, messages.READ_RECORDS, request)
@@ -267,15 +263,14 @@ class Reconciler:
         for node_id, missing_digests in missing.items():
             available = sorted(incomplete - missing_digests)
             while available:
-                await self._replicator.recheck_full_backups(group.indexes)
+                await self._space.refresh_spaces(partition, group.indexes)
                 blobs = await self._read_blobs(node_id, group.version, available)
                 del available[: len(blobs)]
                 copies = {blob.digest: blob for blob in blobs if blob}
                 self._tracker.check_primary(group.indexes, group.version)
                 for receiver_id in partition.replicas:
                     if not missing[receiver_id].isdisjoint(copies):
-                        fraction = _select_reserve_fraction(partition, receiver_id, is_backfill)
-                        self._replicator.check_node_space(receiver_id, fraction)
+                        self._space.check_blob_copy(partition, receiver_id, is_backfill)
                 self._replicator.write_blobs(copies)
                 await self._replicator.sync_replicas(StreamKind.BLOBS, group.indexes)
                 self.copied_blob_count += len(copies)
@@ -290,10 +285,3 @@ class Reconciler:
         )
         await verify_blobs(self._storage, [*filter(None, blobs)])
         return blobs
-
-
-def _select_reserve_fraction(partition: Partition, node_id: NodeId, is_backfill: bool) -> float:
-    """Return the part of its reserve that copies of blobs must leave on `node_id`."""
-    if not is_backfill or node_id in partition.base:
-        return REPAIR_RESERVE_FRACTION
-    return NEW_REPLICA_RESERVE_FRACTION if node_id in partition.target else 1.0

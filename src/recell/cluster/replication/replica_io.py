@@ -2,14 +2,20 @@
 
 from collections.abc import Mapping, Sequence
 
-from recell.cluster.replication.records import Record
+from recell.cluster.replication.records import VERSION, Record
 from recell.formats.blob import Blob, decode_blob
 from recell.formats.digest import Digest
-from recell.formats.entry import Key
-from recell.formats.errors import CorruptDataError
+from recell.formats.entry import EntryKind, Key
+from recell.formats.errors import CorruptDataError, StorageFullError
 from recell.formats.pack import SealedBlob, seal_blob
 from recell.storage.engine import StorageEngine
 from recell.storage.node_storage import MIN_THREADED_BLOB_SIZE, AsyncStorage
+from recell.storage.rows import BLOB_PREFIX, USE_TIME_SIZE
+
+# A full disk that has refused more changes fails reads, because comparing them would block the event loop.
+MAX_COMPARED_CHANGES = 50_000
+
+_ENTRY_KINDS = frozenset(EntryKind)
 
 
 def apply_records(engine: StorageEngine, records: Mapping[Key, Record | None]) -> None:
@@ -24,6 +30,30 @@ def apply_blobs(engine: StorageEngine, blobs: Mapping[Digest, Blob | None]) -> N
     engine.put_blobs(written)
     if len(written) < len(blobs):
         engine.delete_blobs(digest for digest, blob in blobs.items() if blob is None)
+
+
+async def sync_contents(storage: AsyncStorage) -> bool:
+    """Return once all entries and blobs are durable, or raise StorageFullError.
+
+    Returns False if a full disk has refused only other changes: metadata, record versions and use times.
+    """
+    try:
+        await storage.sync()
+    except StorageFullError:
+        table = storage.engine.table
+        if table.pending_row_count > MAX_COMPARED_CHANGES or any(
+            _get_content(key, durable) != _get_content(key, pending)
+            for key, durable, pending in table.iterate_pending_changes()
+        ):
+            raise
+        return False
+    return True
+
+
+def _get_content(key: bytes, row: bytes | None) -> object:
+    if key[0] in _ENTRY_KINDS:
+        return row and row[VERSION.size : -USE_TIME_SIZE]
+    return key.startswith(BLOB_PREFIX) and row is not None
 
 
 async def verify_blobs(storage: AsyncStorage, blobs: Sequence[Blob]) -> list[Blob]:

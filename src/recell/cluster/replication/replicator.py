@@ -11,13 +11,14 @@ from recell.cluster.replication.messages import WRITE, StreamKind, WriteBatch, W
 from recell.cluster.replication.peers import Peers
 from recell.cluster.replication.recent_writes import RecentWrites, WritePosition
 from recell.cluster.replication.records import VERSION, Record, replace_version
-from recell.cluster.replication.replica_io import apply_blobs, apply_records
+from recell.cluster.replication.replica_io import apply_blobs, apply_records, sync_contents
 from recell.cluster.replication.stream import PendingBatch, WriteStream
 from recell.cluster.replication.tracker import PlacementTracker
 from recell.cluster.store_messages import measure_blob
 from recell.formats.blob import Blob
 from recell.formats.digest import DIGEST_SIZE, Digest
 from recell.formats.entry import KEY_SIZE, Key
+from recell.formats.errors import StorageFullError
 from recell.formats.pack import SealedBlob
 from recell.storage.engine import DiskSpace
 from recell.storage.node_storage import AsyncStorage
@@ -44,7 +45,8 @@ class Replicator:
         self._storage = storage
         self._peers = peers
         self._streams: dict[tuple[NodeId, StreamKind], WriteStream] = {}
-        self._full_backups: dict[NodeId, DiskSpace] = {}
+        self._backup_spaces: dict[NodeId, DiskSpace] = {}
+        self._full_backups: set[NodeId] = set()
         self._placement_version = 0
         self._write_number = 0
         # The number of the last write of each name that may not be committed yet.
@@ -137,20 +139,26 @@ class Replicator:
         await self._verify_receipts(batches, indexes, version)
 
     async def commit(
-        self, kind: StreamKind, indexes: Collection[int], names: Iterable[ObjectName] = ()
+        self,
+        kind: StreamKind,
+        indexes: Collection[int],
+        names: Iterable[ObjectName] = (),
+        *,
+        needs_versions: bool = True,
     ) -> None:
         """Return once every replica of the partitions at `indexes` has fsynced all earlier writes of `kind`.
 
         Raises NotPrimaryError if the epoch of a partition has ended. Otherwise `names` count as committed.
+        Unless it `needs_versions`, it succeeds on a full disk that already holds every entry and blob.
         """
         version, write_number = self._tracker.placement.version, self._write_number
         batches = self._open_batches(kind, indexes)
-        await self._storage.sync()
+        await (self._storage.sync() if needs_versions else sync_contents(self._storage))
         if self._tracker.placement.replica_count > 2:
-            await self._verify_receipts(batches, indexes, version)
+            await self._verify_receipts(batches, indexes, version, needs_versions)
         # The second round saves the disk marks. A single backup begins it without a round trip.
         mark_batches = self._open_batches(StreamKind.DISK_MARKS, indexes)
-        await self._verify_receipts(batches, indexes, version)
+        await self._verify_receipts(batches, indexes, version, needs_versions)
         if mark_batches:
             await self._marks.save_marks()
             await self._verify_receipts(mark_batches, indexes, version)
@@ -184,12 +192,16 @@ class Replicator:
 
     def check_node_space(self, node_id: NodeId, reserve_fraction: float) -> None:
         """Raise StorageFullError if the node had less than that part of its reserve when it last answered."""
-        is_local = node_id == self._tracker.node_id
-        if space := self._storage.engine.measure_space() if is_local else self._full_backups.get(node_id):
+        if space := self.get_space(node_id):
             space.require_reserve(reserve_fraction, node_id)
 
+    def get_space(self, node_id: NodeId) -> DiskSpace | None:
+        """Return the space of this node, or of a backup when it last answered."""
+        is_local = node_id == self._tracker.node_id
+        return self._storage.engine.measure_space() if is_local else self._backup_spaces.get(node_id)
+
     async def recheck_full_backups(self, indexes: Collection[int]) -> None:
-        if self._full_backups and not self._full_backups.keys().isdisjoint(self._list_backups(indexes)):
+        if self._full_backups and not self._full_backups.isdisjoint(self._list_backups(indexes)):
             await self.verify_epochs(indexes)
 
     def _register_writes(
@@ -232,18 +244,22 @@ class Replicator:
         receipt = await self._peers.call(node_id, WRITE, batch, is_bulk=batch.kind == StreamKind.BLOBS)
         if batch.kind in (StreamKind.RECORDS, StreamKind.BLOBS):
             self._marks.record_marks(node_id, {node_id: receipt.disk_mark})
+        self._backup_spaces[node_id] = receipt.space
         if receipt.space.free_bytes < receipt.space.reserved_bytes:
-            self._full_backups[node_id] = receipt.space
+            self._full_backups.add(node_id)
         else:
-            self._full_backups.pop(node_id, None)
+            self._full_backups.discard(node_id)
         return receipt
 
     async def _verify_receipts(
-        self, batches: list[PendingBatch], indexes: Collection[int], version: int
+        self, batches: list[PendingBatch], indexes: Collection[int], version: int, needs_versions: bool = True
     ) -> None:
         # A backup skips the writes of ended epochs. Adopting its placement shows which epochs those are.
         for pending in batches:
-            await self._tracker.require_version((await pending.wait_for_receipt()).version)
+            receipt = await pending.wait_for_receipt()
+            if needs_versions and not receipt.is_synced:
+                raise StorageFullError(f"The disk of a partner of {self._tracker.node_id} is full")
+            await self._tracker.require_version(receipt.version)
         self._tracker.check_primary(indexes, version)
 
     def _apply_placement(self) -> None:

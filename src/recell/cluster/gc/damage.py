@@ -5,7 +5,7 @@ from recell.cluster.gc.roots import Roots
 from recell.cluster.reachability import load_task_tables
 from recell.cluster.store_client import StoreClient
 from recell.formats.checkpoint import Checkpoint
-from recell.formats.errors import ClusterError, ContentMissingError
+from recell.formats.errors import ClusterError, ContentMissingError, CorruptDataError
 
 
 async def find_damaged_notebooks(client: StoreClient, roots: Roots) -> list[str]:
@@ -22,7 +22,7 @@ async def find_damaged_notebooks(client: StoreClient, roots: Roots) -> list[str]
             try:
                 (checkpoint,) = await contents.load_records([run.checkpoint], Checkpoint)
                 await load_task_tables(contents, [cell.tasks for cell in checkpoint.cells])
-            except ContentMissingError:
+            except (ContentMissingError, CorruptDataError):
                 if checkpoint or not run.is_restored or run == heads[run.name]:
                     names.add(run.name)
     return sorted(names)

@@ -11,7 +11,7 @@ from typing import TypeAlias
 
 import msgspec
 
-from recell.formats.content import Content, get_digest, get_roots
+from recell.formats.content import STORED_TAG, Content, get_digest, get_roots, is_stored, make_stored_content
 from recell.formats.digest import DIGEST_SIZE
 from recell.formats.entry import DIGEST_ONLY, KEY_SIZE, SHARED_NAMESPACE, Entry, Key, split_proof_variant
 
@@ -36,6 +36,8 @@ OPTIONAL_CHECKPOINT = b"C"
 SUSPECT = b"s"
 # The subjects of these marks are contents that must be decoded.
 RECORD_TAGS = (CHECKPOINT, OPTIONAL_CHECKPOINT, TASK_TREE, CELL_RECORD)
+
+_STORED_CONTENT_SIZE = len(make_stored_content(bytes(DIGEST_SIZE), 0))
 
 
 def merge_values(first: MarkValue, second: MarkValue) -> MarkValue:
@@ -72,8 +74,13 @@ def parse_variant_mark(mark: Mark) -> tuple[Key, bytes]:
     return mark[-KEY_SIZE:], mark[1:-KEY_SIZE]
 
 
+def is_well_formed(content: Content) -> bool:
+    """Any client may publish any bytes as a content. No reader can load anything through a malformed one."""
+    return content < STORED_TAG or (is_stored(content) and len(content) == _STORED_CONTENT_SIZE)
+
+
 def make_blob_marks(tag: bytes, contents: Iterable[Content]) -> list[Mark]:
-    return [tag + digest for digest in get_roots(contents)]
+    return [tag + digest for digest in get_roots(filter(is_well_formed, contents))]
 
 
 def make_reference_marks(entry: Entry, blob_tag: bytes, namespace: str = SHARED_NAMESPACE) -> list[Mark]:
@@ -82,5 +89,7 @@ def make_reference_marks(entry: Entry, blob_tag: bytes, namespace: str = SHARED_
     marks += make_blob_marks(
         blob_tag, (content for content in entry.get_contents() if content != entry.result)
     )
-    namespaces = {namespace, split_proof_variant(entry.variant)[1] or namespace} if entry.tasks else ()
+    if not (entry.tasks and is_well_formed(entry.tasks)):
+        return marks
+    namespaces = {namespace, split_proof_variant(entry.variant)[1] or namespace}
     return [*marks, *(make_content_mark(TASK_TREE, entry.tasks, item) for item in namespaces)]

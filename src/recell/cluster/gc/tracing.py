@@ -1,5 +1,6 @@
 """The phase in which a primary marks what the marked objects of its partitions reference."""
 
+import functools
 import io
 import itertools
 import tempfile
@@ -36,11 +37,11 @@ from recell.formats.entry import (
     make_proof_key,
     make_verdict_key,
 )
-from recell.formats.errors import ContentMissingError
+from recell.formats.errors import ContentMissingError, CorruptDataError, FormatVersionError, RecellError
 from recell.formats.history import get_link_key, has_selectors, make_variant_key
 from recell.formats.pack import get_record_size
 from recell.formats.records import decode_record
-from recell.formats.task_tree import iterate_column_items
+from recell.formats.task_tree import TaskTable, iterate_column_items
 from recell.storage.scans import BATCH_BYTES
 
 FETCHED_BLOB_COUNT = 64
@@ -114,11 +115,12 @@ class Tracer:
             for entry in entries:
                 if entry.tasks or entry.flags & (DIGEST_ONLY | LINK):
                     new_marks += make_reference_marks(entry, blob_tag)
-                    if entry.flags & LINK and get_link_key(entry) != key:
-                        new_marks.append(marks.ENTRY + get_link_key(entry))
+                    link_key = get_link_key(entry) if entry.flags & LINK else key
+                    if link_key != key and len(link_key) == KEY_SIZE:
+                        new_marks.append(marks.ENTRY + link_key)
                     continue
                 for content in (entry.result, entry.observations, entry.effects):
-                    if content >= STORED_TAG:
+                    if content >= STORED_TAG and len(content) > DIGEST_SIZE:
                         new_marks.append(blob_tag + content[1 : 1 + DIGEST_SIZE])
         self._traversal.outbox.add_marks(value, new_marks)
 
@@ -205,9 +207,17 @@ class Tracer:
             self._defer_marks(value, [mark for mark in record_marks if mark.endswith(suffixes)])
             await self._trace_records(value, [mark for mark in record_marks if not mark.endswith(suffixes)])
             return
-        await self._traversal.send_marks(
-            value, itertools.chain.from_iterable(map(self._expand_record, record_marks, frame_lists))
-        )
+        expansions = map(functools.partial(self._expand_valid_record, value), record_marks, frame_lists)
+        await self._traversal.send_marks(value, itertools.chain.from_iterable(expansions))
+
+    def _expand_valid_record(self, value: MarkValue, mark: Mark, frames: list[Buffer]) -> Iterator[Mark]:
+        """A malformed task tree counts as absent, which stops the cycle only if a checkpoint has it."""
+        try:
+            yield from self._expand_record(mark, frames)
+        except (RecellError, ValueError, RuntimeError):
+            if mark[:1] != marks.TASK_TREE or _is_valid_task_tree(frames):
+                raise
+            self._defer_marks(value, [mark])
 
     async def _trace_legacy_values(self, value: MarkValue, value_marks: list[Mark]) -> None:
         contents = [marks.parse_content_mark(mark)[0] for mark in value_marks]
@@ -257,6 +267,14 @@ class Tracer:
             yield marks.make_variant_mark(key, indexed.entry.variant)
             if indexed.kind is EntryKind.CELL:
                 yield marks.ENTRY + make_legacy_verdict_key(indexed.fingerprint, indexed.entry, namespace)
+
+
+def _is_valid_task_tree(frames: list[Buffer]) -> bool:
+    try:
+        tables = decode_record(frames, list[TaskTable])
+    except (CorruptDataError, FormatVersionError):
+        return False
+    return all(len(table.fingerprints) == len(table.variants) == len(table.results) for table in tables)
 
 
 def _expand_task_tree(stream: IO[bytes], second_stream: IO[bytes], namespace: str) -> Iterator[Mark]:

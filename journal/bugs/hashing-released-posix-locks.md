@@ -68,3 +68,6 @@ creator's table, so the result is an ordinary thread with a copy. 500 such threa
 
 Where the system gives no such thread (not Linux, or no thread can start), a descriptor is retained whenever the process has another
 one of that file. A lock can then still be lost if another thread opens the file and locks it between that scan and the close.
+
+I tried two ways to close that window, on Linux with the isolated thread disabled, and kept neither. Never closing a descriptor while other threads exist failed with `EMFILE` at the 252nd file,
+under a limit of 256. Reading through a subprocess took 2.8 to 3.7 ms for each file of 1 kB, against 13 to 18 µs (three runs, shared machine). One long-lived helper process is untried.

@@ -16,7 +16,12 @@ only way to them. A false match names no blob, so it keeps nothing.
 | Scan once and save the links | Not built. It needs a new kind of entry with its own collection, for data that only shrinks. |
 | Scan everything in each cycle | Chosen. Starting the pattern with a literal byte took it from 130–136 to 1,096–1,216 MB per CPU second on 64 MiB of random bytes (three runs each, shared machine). |
 
-**Limit.** Pickle protocols below 3 encode the bytes, and old bytes that a new cell saves again get no link.
+Pickle protocols below 3 encode the bytes as text. The scan decodes both forms (`test_scan_finds_the_contents_of_a_ref_and_a_list_under_every_protocol`).
+
+**Nested tasks.** Those releases saved nothing that relates a parent to its tasks, so GC cannot tell them from a script's. This release never looks them up, and a value
+that a parent returned is linked.
+
+**Limit.** Old bytes that a new cell saves again get no link.
 
 **Test.** `tests/compatibility/test_pickled_refs.py`, on a store that 0.2.0 wrote.
 

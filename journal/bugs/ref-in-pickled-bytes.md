@@ -36,3 +36,5 @@ So the value lasts for `--keep-unused`, like every result of a script, and the e
 
 **Cost.** One substring search per payload, not measured. A cell now fails with ContentMissingError if a variable holds the bytes of a Ref
 whose value the store lacks. That error replaces a silent loss, and is [limited to Refs that the process pickled](bytes-of-collected-ref-failed-cell.md).
+
+The rule was later [extended to values of any origin](gc-deleted-values-that-work-pickled-again.md).

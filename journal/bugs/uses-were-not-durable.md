@@ -12,7 +12,10 @@ a backup. The idle exit stopped the node without draining it.
 each nonzero retention. A used record gets a new version, so a replica that was down receives it. On a full disk the request still
 succeeds, and the time is kept in memory until there is space. The sampling service is deleted. The idle exit drains the store node.
 
-**Left.** A blob that no entry references, and that is used only while one replica is down, keeps its older time on that replica.
+**A replica that is down.** A blob has no version, so at first such a replica kept its older time, and deleted the blob early once it was the primary. The primary now logs these uses,
+and a scan lists each blob with the hour of its use. The recovery records a new use of a blob whose replicas differ by over an hour, which may keep it for one more retention.
+Asking the backups during each sweep was rejected by reasoning: a substitute's copies are all new, so a degraded cluster would reclaim no blob for 14 days.
+`test_returning_replica_gets_the_use_times_of_blobs` covers the log, the scan and a long absence.
 
 **Tests.** `test_use_is_durable_on_every_replica_when_it_is_answered`, of whose nine cases five failed before, and
 `test_idle_exit_writes_the_coordinator_backup`. A first version of the latter passed without the fix, because a node also writes a backup when it starts.

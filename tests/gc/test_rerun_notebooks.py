@@ -62,7 +62,8 @@ OWN_CASES = {
 
 def select_cases():
     for name, cells in OWN_CASES.items():
-        yield pytest.param({"cells": cells, "files": {"data.txt": "<<1|2>>" * 1000}}, id=name)
+        case = {"cells": cells, "files": {"data.txt": "<<1|2>>" * 1000}, "kept_run_count": 3}
+        yield pytest.param(case, id=name)
     file_names = set(SAMPLED_FILE_NAMES)
     for parameter in load_cases():
         (case,), file_name = parameter.values, parameter.id.partition("-")[0]
@@ -99,7 +100,7 @@ def test_gc_changes_nothing_for_an_unchanged_notebook(private_cluster, tmp_path,
     for is_edited in (False, True):
         project.run(prepare_version(project, case, is_edited))
     expected = project.run()
-    project.run_command("prune", project.name, "--keep", 1)
+    project.run_command("prune", project.name, "--keep", case.get("kept_run_count", 1))
     expected_variables = project.run_python("-c", LOAD_SCRIPT, project.name).stdout
 
     wait_until(lambda: run_json(project, "gc", "--keep-unused", "0s")["open_sessions"] == 0, timeout=300)

@@ -26,6 +26,6 @@ version of the gate: a hidden input that its reader rewrote, and the download th
 
 ## Costs
 
-- A small input that links into a hidden directory, as under git-annex, is left out with a warning, unless it is in a Zarr store.
+- A small input that links into a hidden directory is left out with a warning, except under git-annex or DVC and in a Zarr store.
 - A file that equals an excluded one by chance is left out with a warning.
 - An export loads the observations of every cell twice, before and after rewriting.

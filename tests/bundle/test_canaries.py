@@ -134,8 +134,9 @@ def test_url_that_became_a_path_is_not_exported(author, canary, expression):
     author.environment["TOKEN"] = canary
     with run_http_server({f"/{canary}/tas.txt": b"3"}) as url:
         source = expression.replace("URL", f"'{url}/' + os.environ['TOKEN'] + '/tas.txt'")
-        author.run([f"{IMPORTS}, numpy", source, source])
-    assert not has_canary(author, canary, "--with-inputs")
+        for _ in range(2):  # numpy's second run reads only its copy.
+            author.run([f"{IMPORTS}, numpy", source, source])
+            assert not has_canary(author, canary, "--with-inputs")
 
 
 def test_source_that_a_kernels_notebook_no_longer_shows_is_not_exported(author, canary):
@@ -150,6 +151,13 @@ def test_value_that_references_an_excluded_file_refuses_the_export(author, bundl
     command = ("export", author.name, bundle_path, "--exclude-file=data/1.bin")
     assert "holds data/1.bin" in author.run_command(*command, exit_code=2).stderr
     author.run_command(*command, "--exclude-variable=attachment")
+
+
+def test_annexed_input_is_no_secret(author, canary):
+    author.write_file(".git/annex/objects/key", f"public {canary}")
+    (author.directory / "stations.txt").symlink_to(".git/annex/objects/key")
+    author.run(["import recell\nattachment = recell.File('stations.txt')"])
+    assert has_canary(author, canary, "--with-inputs")
 
 
 def test_store_keeps_the_coordinates_that_an_excluded_store_has_too(author, partner, bundle_path):

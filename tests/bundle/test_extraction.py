@@ -60,3 +60,15 @@ def test_file_saved_during_an_import_is_kept(author, bundle_path, tmp_path, monk
     with pytest.raises(InvalidInputError, match="exists with other content"):
         extract_bundle(bundle_path, path.parent, lambda: None)
     assert path.is_symlink()
+
+
+def test_resumed_import_removes_its_temporary_files(author, bundle_path, tmp_path, monkeypatch):
+    author.run(["len(open('data/1.bin', 'rb').read())"])
+    author.run_command("export", author.name, bundle_path, "--with-inputs")
+    directory = tmp_path / "partner"
+    with monkeypatch.context() as patch:  # A killed import removes nothing.
+        patch.setattr(os, "unlink", lambda path: None)
+        extract_bundle(bundle_path, directory, lambda: None)
+    assert list(directory.rglob(".*"))
+    extract_bundle(bundle_path, directory, lambda: None)
+    assert not list(directory.rglob(".*"))

@@ -113,9 +113,16 @@ class Exclusions:
             )
 
     async def rewrite_checkpoint(
-        self, records: CheckpointRecords, inventory: list[list[Observation]], view: View
+        self,
+        records: CheckpointRecords,
+        inventory: list[list[Observation]],
+        earlier_paths: set[str],
+        view: View,
     ) -> Content | None:
-        """Return the checkpoint to export under the exporter's `view`, or None if it needs no change."""
+        """Return the checkpoint to export under the exporter's `view`, or None if it needs no change.
+
+        Earlier runs wrote `earlier_paths`.
+        """
         checkpoint, source = records.checkpoint, records.source
         self._find_withheld_modules(records)
         cells = [replace(cell, groups=list(map(self._rewrite_group, cell.groups))) for cell in records.cells]
@@ -132,7 +139,7 @@ class Exclusions:
         written_paths = (item.path for effects in records.effects for item in effects.files)
         await self.private_urls.add_paths(
             itertools.chain(*inventory, *(item.inputs for item in source.guarded_files)),
-            records.list_in_place_outputs().union(written_paths),
+            records.list_in_place_outputs().union(written_paths, earlier_paths),
         )
         self._find_withheld_paths(records.effects)
         cells = [await self._redact_paths(self._remove_logged_texts(cell)) for cell in cells]
@@ -352,7 +359,7 @@ class Exclusions:
         return self._match_patterns(names, self._variable_patterns)
 
     def _remove_logged_texts(self, cell: CellRecord) -> CellRecord:
-        paths = [path for path in cell.logged_texts if not self.gate.is_excluded(path)]
+        paths = [path for path in cell.logged_texts if self.gate.admits_log(path)]
         self.unconfined_paths.update(path for path in paths if not is_inside_root(path))
         return replace(
             cell, logged_texts={path: cell.logged_texts[path] for path in filter(is_inside_root, paths)}

@@ -21,6 +21,7 @@ from recell.cluster.pipeline import map_concurrently
 from recell.fingerprint.environment import find_differences
 from recell.formats.assumptions import LOCK_FILE_NAME
 from recell.formats.content import INLINE_TAG, NO_CONTENT, get_size, is_stored
+from recell.formats.digest import hash_parts
 from recell.formats.errors import InvalidInputError
 from recell.formats.merkle import hash_stream
 from recell.formats.trace import EffectKind, Effects, FileEffect, ObservationKind, View
@@ -80,8 +81,18 @@ class Extractor:
             on_progress(next(finished_sizes), total_size)
         await asyncio.to_thread(self._create_directories)
         paths[:0] = [await self._write_file(item) for item in notebooks]
-        await map_requests(_sync_path, self._list_directories())
+        await asyncio.to_thread(self._remove_temporary_files)
+        await map_requests(_sync_entries, self._list_directories())
         return paths
+
+    def _remove_temporary_files(self) -> None:
+        """Remove those that an interrupted import left for the files of this one."""
+        stems = {_get_temporary_stem(self._mapper.require_path(item)) for item in self._subjects}
+        for directory in set(map(os.path.dirname, stems)):
+            with contextlib.suppress(OSError):
+                for name in os.listdir(directory):
+                    if (path := os.path.join(directory, name)).rpartition("-")[0] in stems:
+                        os.unlink(path)
 
     def _list_directories(self) -> set[str]:
         """Return those in which this import or an interrupted one may have created an entry."""
@@ -148,7 +159,7 @@ class Extractor:
 
     async def _write_file(self, item: FileEffect) -> str:
         path = self._mapper.require_path(item.path)
-        temporary_path = os.path.join(os.path.dirname(path), TEMPORARY_PREFIX + os.urandom(8).hex())
+        temporary_path = f"{_get_temporary_stem(path)}-{os.urandom(8).hex()}"
         try:
             os.makedirs(os.path.dirname(path), exist_ok=True)
             if target := self._link_targets.get(item.path):
@@ -161,13 +172,15 @@ class Extractor:
                 Path(temporary_path).write_bytes(item.content[1:])
             if (time_ns := self._included_inputs.get_time_ns(item.path)) is not None:
                 os.utime(temporary_path, ns=(time.time_ns(), time_ns))
-            await asyncio.to_thread(_sync_path, temporary_path)
+            await asyncio.to_thread(sync_directory, temporary_path)  # It takes any path.
             if self._is_legacy_notebook(item):
                 os.replace(temporary_path, path)
             else:
                 await self._create_entry(item, lambda: _link_file(temporary_path, path))
         except OSError as error:
-            raise BundleAccessError(f"Cannot write {path}: {error.strerror}") from error
+            # A concurrent import that finished first has removed the temporary file.
+            if not (isinstance(error, FileNotFoundError) and await asyncio.to_thread(self._is_present, item)):
+                raise BundleAccessError(f"Cannot write {path}: {error.strerror}") from error
         finally:
             with contextlib.suppress(OSError):
                 os.unlink(temporary_path)
@@ -182,8 +195,12 @@ class Extractor:
                 raise
 
 
-def _sync_path(path: str) -> None:
-    """`path` is a file or a directory."""
+def _get_temporary_stem(path: str) -> str:
+    directory, name = os.path.split(path)
+    return os.path.join(directory, f"{TEMPORARY_PREFIX}import-{hash_parts(os.fsencode(name)).hex()[:16]}")
+
+
+def _sync_entries(path: str) -> None:
     try:
         sync_directory(path)
     except OSError as error:

@@ -40,6 +40,8 @@ _WITHHELD_VALUE_REMEDY = (
     "is excluded or may hold a secret. Leave the value out with --exclude-variable, or with --thin if no "
     "variable references it"
 )
+# git-annex and DVC replace data files by links to these.
+_DATA_MANAGER_DIRECTORIES = ("/.git/annex/objects/", "/.dvc/cache/")
 _ZARR_NAMES = ZARR_METADATA_NAMES | {".zattrs"}
 
 
@@ -67,6 +69,8 @@ class ExportGate:
         self._secret_digests: set[Digest] = set()
         self._read_subjects: dict[Digest, set[str]] = collections.defaultdict(set)
         self._inputs: dict[str, Digest] = {}
+        self._copied_digests: set[Digest] = set()  # One cell both read and wrote each.
+        self._former_names: set[str] = set()
         self._possible_copies: list[tuple[list[str], list[Digest]]] = []
         self._stores: set[str] = set()
         self._copied_stores: set[str] = set()
@@ -92,6 +96,8 @@ class ExportGate:
                 self._read_subjects[item.state].add(item.subject)
                 if item.subject not in written_paths:
                     self._inputs[item.subject] = item.state
+            digests = [get_digest(item.content) for item in _iterate_writes(effects.files)]
+            self._copied_digests |= {item.state for item in reads}.intersection(digests)
             # A cell that reads and then replaces a file has no observation of it.
             changed_names = {
                 item.subject for item in cell.volatile_reasons if item.kind is VolatileKind.CHANGED_INPUT
@@ -100,7 +106,6 @@ class ExportGate:
             changed_inputs = [path for path in paths if format_subject(path) in changed_names]
             self._inputs |= dict.fromkeys(changed_inputs, b"")
             if changed_inputs:
-                digests = [get_digest(item.content) for item in _iterate_writes(effects.files)]
                 self._possible_copies.append((sorted(changed_inputs), digests))
             written_paths |= paths
         self._stores = find_zarr_stores([*self._inputs, *written_paths])
@@ -115,6 +120,7 @@ class ExportGate:
                     self._excluded_names.setdefault(digest, excluded)
                 elif private:
                     self._read_subjects[digest].add(private)
+                    self._copied_digests.add(digest)
 
     def _add_excluded_contents(self, records: CheckpointRecords, earlier_effects: Sequence[Effects]) -> None:
         writes = [item for effects in records.effects for item in _iterate_writes(effects.files)]
@@ -137,11 +143,15 @@ class ExportGate:
         for subject, digest in sorted(versions | earlier_versions):
             if digest != _EMPTY_DIGEST and self.is_excluded(subject):
                 self._excluded_names.setdefault(digest, subject)
-        # What a cell wrote and removed again may be an earlier form of its excluded file.
-        for effects in records.effects:
-            if any(self.is_excluded(item.path) for item in _iterate_writes(effects.files)):
-                self._intermediates.update(
-                    (item.path, get_digest(item.content)) for item in list_removed_writes(effects.files)
+        # A file that the writer of an excluded one removed may be its earlier form, in every version.
+        for effects in reversed(records.effects):
+            cell_writes = list(_iterate_writes(effects.files))
+            earlier_forms = [item for item in cell_writes if is_covered(item.path, self._former_names)]
+            if earlier_forms or any(self.is_excluded(item.path) for item in cell_writes):
+                earlier_forms += list_removed_writes(effects.files)
+                self._intermediates.update((item.path, get_digest(item.content)) for item in earlier_forms)
+                self._former_names.update(
+                    item.path for item in effects.files if item.kind is EffectKind.DELETE
                 )
         # Two stores may have equal coordinates, and neither is a copy of the other.
         removed = list_removed_writes([item for effects in records.effects for item in effects.files])
@@ -178,10 +188,11 @@ class ExportGate:
         """An empty `digest` stands for a file that the run did not read. `size` is that of a stored file."""
         if self.has_excluded_content(subject, digest):
             return False
+        is_output = size is not None and subject not in self._inputs
         if (size is None or size <= MAX_CREDENTIAL_FILE_SIZE) and (
             (subject in self._inputs and self._is_private(subject, self._inputs[subject]))
             or (not digest and self._is_private(subject, digest))
-            or self._find_private_source(digest)
+            or ((not is_output or digest in self._copied_digests) and self._find_private_source(digest))
         ):
             self.private_paths.add(subject)
             return False
@@ -192,6 +203,9 @@ class ExportGate:
         if effect.kind is not EffectKind.WRITE:
             return not self.is_excluded(effect.path)
         return self.admits_file(effect.path, get_digest(effect.content), get_size(effect.content))
+
+    def admits_log(self, subject: str) -> bool:
+        return not (self.is_excluded(subject) or is_covered(subject, self._former_names))
 
     def admits_module(self, subject: str, source: bytes) -> bool:
         if self.has_excluded_content(subject, hash_source(source)):
@@ -243,7 +257,7 @@ class ExportGate:
         """Return a private file that the run read, and whose content has `digest`."""
         subjects = self._read_subjects.get(digest, ()) if digest != _EMPTY_DIGEST else ()
         is_secret = digest in self._secret_digests
-        private = (item for item in subjects if is_secret or item in self._inputs)
+        private = (item for item in subjects if item in self._inputs or (is_secret and self._is_hidden(item)))
         return min((item for item in private if self._is_private(item, digest)), default=None)
 
     def _is_private(self, subject: str, digest: Digest) -> bool:
@@ -260,9 +274,9 @@ class ExportGate:
         if not (path := self._mapper.to_path(subject)):
             return _has_hidden_part(subject.partition("/")[2])
         if not (store := self._find_store(subject)):
-            subjects = (
-                self._mapper.to_subject(item, NOTEBOOK_ROOT) for item in (path, os.path.realpath(path))
-            )
+            target = os.path.realpath(path)
+            paths = [path] if any(item in target for item in _DATA_MANAGER_DIRECTORIES) else [path, target]
+            subjects = (self._mapper.to_subject(item, NOTEBOOK_ROOT) for item in paths)
             return any(_has_hidden_part(name.partition("/")[2]) for name in subjects)
         # A data manager such as git-annex links each chunk into a hidden directory.
         names = (subject.removeprefix(store), os.path.basename(os.path.realpath(path)))

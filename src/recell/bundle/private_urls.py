@@ -9,7 +9,7 @@ import contextlib
 import itertools
 import os
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from urllib.parse import urlsplit
 
 from msgspec.structs import replace
@@ -21,7 +21,7 @@ from recell.formats.content import Content, get_digest, get_size
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View
 from recell.notebook.checkpoint_records import CheckpointRecords
 from recell.notebook.records import CellRecord
-from recell.tracing.locations.paths import PathMapper, group_by_directory
+from recell.tracing.locations.paths import PathMapper, group_by_directory, iterate_ancestors, strip_selector
 from recell.tracing.observations.assumptions import PATH_KINDS
 from recell.tracing.observations.sealed_urls import (
     MAX_CREDENTIAL_FILE_SIZE,
@@ -60,6 +60,7 @@ class PrivateUrls:
         self.sealed_hosts: set[str] = set()
         self.withheld_path_words: dict[bytes, str] = {}
         self._source_texts: list[bytes] = []
+        self._url_paths: set[str] = set()  # Each starts at its host.
         self._path_pattern: re.Pattern[str] | None = None
         self.views: list[View] = []
         self._client, self._store = ContentClient(store), store
@@ -89,9 +90,13 @@ class PrivateUrls:
         )
         self._written_contents = {get_digest(content): content for content in small_contents}
 
-    async def add_paths(self, observations: Iterable[Observation], written_paths: Iterable[str]) -> None:
-        """Find the paths of a run that spell a withheld URL. Call `add_known_texts` and set `views` first."""
-        hosts, paths, read_paths = set(), set(written_paths), set()
+    async def add_paths(self, observations: Iterable[Observation], written_paths: set[str]) -> None:
+        """Find the paths of a run that spell a withheld URL. Call `add_known_texts` and set `views` first.
+
+        A path below a host's name may also be a mirror that the author made. It counts only if the notebook
+        wrote it, or it quotes an environment variable or a hidden file.
+        """
+        hosts, paths, read_paths = set[str](), set(written_paths), set[str]()
         for item in observations:
             if item.kind is ObservationKind.URL and (match := _URL.match(item.subject)):
                 hosts.add(match[1])
@@ -103,11 +108,19 @@ class PrivateUrls:
         hosts.update(match[1] for path in paths if (match := _URL_PATH.search(path)))
         if not (names := "|".join(map(re.escape, sorted(filter(None, hosts))))):
             return
-        self._path_pattern = re.compile(f"/((?:[^/]*@)?)({names})(?![^/?#])(.*)", re.DOTALL)
-        for match in filter(None, map(self._path_pattern.search, paths)):
-            if await self._has_unknown_words(match[1] + match[3]):
+        pattern = re.compile(f"/((?:[^/]*@)?)({names})(?![^/?#])(.*)", re.DOTALL)
+        hidden_paths = (path for path in read_paths if "/." in path)
+        secret_texts = await asyncio.to_thread(b"\0".join, self._iterate_input_texts(hidden_paths))
+        self._path_pattern = pattern
+        for path in paths:
+            if not ((match := pattern.search(path)) and await self._has_unknown_words(match[1] + match[3])):
+                continue
+            words = self._list_unknown_words(match[1] + match[3])
+            is_quoted = any(len(word) > MAX_UNKNOWN_LENGTH and word in secret_texts for word in words)
+            if is_quoted or path in written_paths or _URL_PATH.search(path):
                 self.hosts.add(match[2])
-                words = self._list_unknown_words(match[1] + match[3])
+                tail = strip_selector(match[0])
+                self._url_paths.update([tail, *iterate_ancestors(tail)])
                 self.withheld_path_words |= {
                     word: match[2] for word in words if len(word) >= _MIN_SEARCHED_WORD_LENGTH
                 }
@@ -118,20 +131,22 @@ class PrivateUrls:
         `numpy.loadtxt` saves a download there, and reads that copy from then on without any request.
         """
         directories = group_by_directory(paths).keys() - find_zarr_directories(paths)
-        names = set(filter(_HOST.fullmatch, map(os.path.basename, directories)))
-        if not (names and self.views):
+        if not (names := set(filter(_HOST.fullmatch, map(os.path.basename, directories)))):
             return set()
-        mapper = PathMapper(self.views[0])
-        texts = itertools.chain(
-            self._source_texts,
-            {os.fsencode(value) for view in self.views for value in view.environ.values()},
-            (read_small_text(mapper.to_path(path) or "") for path in read_paths),
-        )
+        texts = itertools.chain(self._source_texts, self._iterate_input_texts(read_paths))
         return names.intersection(os.fsdecode(host) for text in texts for host in _URL_HOST.findall(text))
+
+    def _iterate_input_texts(self, paths: Iterable[str]) -> Iterator[bytes]:
+        """Yield the values of the environment variables, and the small text files among `paths`."""
+        yield from {os.fsencode(value) for view in self.views for value in view.environ.values()}
+        mapper = PathMapper(self.views[0])
+        yield from (read_small_text(mapper.to_path(path) or "") for path in paths)
 
     def find_path_host(self, subject: str) -> str | None:
         """Return the server of the withheld URL that the path `subject` spells."""
         if not (match := self._path_pattern and self._path_pattern.search(subject)):
+            return None
+        if strip_selector(match[0]).rstrip(",") not in self._url_paths:
             return None
         unknown_length = sum(map(len, self._list_unknown_words(match[1] + match[3])))
         return match[2] if unknown_length > MAX_UNKNOWN_LENGTH else None

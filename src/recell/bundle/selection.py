@@ -150,7 +150,10 @@ class Selection:
             mapper,
             bool(self._options.excluded_files),
         )
-        rewritten = await self._exclusions.rewrite_checkpoint(original, inventory, self._view)
+        self._earlier_output_paths = {item.path for effects in earlier_effects for item in effects.files}
+        rewritten = await self._exclusions.rewrite_checkpoint(
+            original, inventory, self._earlier_output_paths, self._view
+        )
         self.checkpoint = rewritten or self._run.checkpoint
         self.records = await load_checkpoint_records(contents, self.checkpoint)
         checkpoint = self.records.checkpoint
@@ -176,7 +179,6 @@ class Selection:
         source = self.records.source
         sources = [source.notebook, *map(str.encode, source.cells), *source.modules.values()]
         self._find_visible_names([*sources, *(bytes(frames[0]) for frames in outputs)])
-        self._earlier_output_paths = {item.path for effects in earlier_effects for item in effects.files}
         files, self._unconfirmed_chunks = await asyncio.to_thread(
             find_earlier_outputs, earlier_effects, self._list_unwritten_files(), mapper
         )

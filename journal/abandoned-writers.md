@@ -74,3 +74,12 @@ A queue that has just restarted knows no writers until the workers have register
   The queue now disconnects such a worker after the first.
 
 The wait does not depend on what the later cell does: `x = 1` waited for the remaining 18 s of a task that had appended one line to a log.
+
+## What remains
+
+A cell that was running before the kill, and opens the task's file with `r+`, can still get the task's bytes
+(`test_task_of_a_killed_client_keeps_the_update_of_a_cell_that_was_running`, an expected failure). Killing the task was tried, see the first table. Refusing that open for
+a marked file was not, because the mark of a killed worker never goes.
+
+No fix is possible for a worker that is paused between its confirmation and its change. It can be paused after any last check, and a POSIX file system has no
+write that is conditional on a token.

@@ -137,3 +137,22 @@ inputs pays that. A hard link would be free, but does not survive a truncation. 
 
 The parallel `shutil.rmtree` bypassed that capture, so a tree of 16 or more entries did not return. The supervisor now captures the tree when it is told of
 the removal. Observing each unlink would also work, but took 38 s for a large store ([publishing](publishing-outputs.md)). A partner who replaces a store thus copies it once.
+
+## Moved and updated inputs, and the repeated append
+
+A stopped run now also keeps an input that it moved and then replaced, under its first name, and one of up to 64 MB that it opened for an update. It names every
+changed input that has no copy, and the previous size of each file that it appended to ([the bug](bugs/rewritten-input-was-not-kept.md)).
+
+**Failed attempt.** The next run still repeats an append. To stop before the first update, `select_early_variables` was made to return every unsaved variable before any
+cell executes, since nothing shows in advance that a new cell will append, or reach a variable by a computed name. The append was then made once. But three tests of reuse
+failed: any edit executed a restored cell with an unsaved object again, although no cell needed it. That cell may be the expensive one, so the change was dropped.
+`test_run_that_needs_an_unrepeatable_cell_appends_once` is an expected failure.
+
+A larger file that is opened for an update has no copy (`test_stopped_run_keeps_a_large_input_that_it_updated`). The open of a query and of an update are the same call, so
+each run would copy each database. A hard link does not survive the update. This was reasoned, not tried; a reflink could serve the file systems that have one.
+
+## A partner's updates in place
+
+A partner's failed cell now undoes its own updates of files up to 16 MB, unless the file is still open or had another writer. SQLite databases stay, because undoing one
+corrupted it in 0.3.0 (`test_failed_cell_undoes_its_update_of_a_database` is an expected failure). A task's updates stay too. A replaced file that `RECELL_HOME`
+cannot take is copied to the notebook's directory. If that fails as well, the file does not return. Refusing the cell's change then was not tried.

@@ -17,10 +17,16 @@ other path of the work leads to the same entry. Links to directories break both
 | **Switch the whole work to physical paths at the first meeting, and check for new meetings before reuse** | Chosen |
 
 Work without a meeting is saved as before. The check before reuse (`tracing/outputs/aliases.py`) costs one `readlink` for each directory of the
-outputs. Only if one of them is behind a link does it load the observations. A read under another path is no conflict if it describes what the
+outputs. Only if one of them is behind a link, or is absent, does it load the observations. A read under another path is no conflict if it describes what the
 output will be, since a cell's tasks may read its file that way.
 
 ## Wrong guess
 
 A cell that cleared `run1`, and whose task wrote `current/x`, seemed covered by that check. But the cell had removed `run1/x`, and so saved the task's file
 as its own too. After the link was retargeted, the two no longer met, and both were restored. The comparison with plain calls found this. Such a cell is volatile.
+
+## Independent testing
+
+- A link in the path of a listing or a probe was compared with the outputs only if an output had a link too. It now always is, and a dangling link is an input.
+- Logging the physical path of each published file cost one request for each Zarr chunk: 22.0 instead of 20.8, against a test's limit of 22. Directories that were just
+  created now need none. Two guesses at that cause, the checks of a cell's tasks and the markers of writers, were wrong or minor; measuring the count at three commits found it.

@@ -84,3 +84,23 @@ An independent test found two defects, both with two cells that have one SQLite 
 - Both cells were volatile although nobody wrote; in 0.3.0, the one that closed last was. A conflict now needs a signature other than the settled one from before
   the cell's first open. That costs one more status call for each existing file that a cell opens for writing.
 - The extra open and close released the cell's POSIX locks on the file, if the connection outlived the cell. It now runs on an isolated thread, as does the lease test.
+
+## Cells on two machines
+
+| Option | Outcome |
+| --- | --- |
+| A lease for each output path in the index | Not built. The supervisor, which sees the `open`, has no connection, and one file has different paths on different machines. |
+| A byte-range lock on the file | Not built. NFS turns HDF5's `flock` into a lock of the whole file, which it would block. |
+| A hidden symbolic link beside the open file | Chosen, on shared mounts only. Creating it is atomic and needs no `close`. |
+
+The second cell fails to create the link and removes it, and the first then fails to remove it. So both know, with no clock. `tests/shared_files/test_concurrent_writers.py` shows
+that on two FUSE mounts, with and without caches. It was not run on NFS, Lustre or MooseFS.
+
+It cost four requests for each file that a cell wrote itself (24 for the six of a Zarr store's metadata). Tasks pay nothing. A killed cell's link makes the next writer volatile once.
+Judging the link by its age would need two clocks. If a third cell creates a link after the second has removed the first one's, the first removes that and misses the conflict.
+
+**No fix is possible for another program** on another machine. It takes no part in any protocol, and the cell's own `write` calls are not observed. A file that both wrote
+has the same inode, and can have the same size and times, as one that the cell wrote alone, so nothing that the client can read tells them apart. The same holds on one machine
+when all of that program's events merge with the cell's: inotify events name no process, and fanotify names one only to a privileged listener.
+
+**Overwriting another owner's file cannot be atomic.** The only atomic replacement is a rename, which gives the path the renaming user's inode, and only root may give that away.

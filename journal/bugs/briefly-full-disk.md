@@ -13,3 +13,10 @@ that window, and a seccomp notification does not carry the result of `write`.
 **Test.** `test_cell_is_volatile_if_it_freed_its_full_disk_at_once` in `tests/outputs/test_staging_space.py`.
 
 **Cost.** One `statvfs` for each deletion, rename and truncation of a cell that has written a file.
+
+**Since then.** An `ENOSPC` or `EDQUOT` that Python code catches is [seen directly](../interrupted-work.md). A file that has reached `ulimit -f` makes its work volatile too.
+
+What remains is native code or a program that ignores such an error. Its file and the disk can afterwards be exactly as after a shorter, successful write, so no examination
+can tell. Only the results of the calls can, and seccomp reports none: the supervisor would have to make each write itself, or trace its exit. An intercepted call costs
+21 µs, or 115 µs under ptrace, and a write of 4 KiB took 3.7 to 4.3 µs (three runs, shared machine). That was not built.
+`test_cell_is_volatile_if_a_program_ignored_a_refused_allocation` is an expected failure.

@@ -17,3 +17,7 @@ A task's second listing is still not compared, since its siblings publish into i
 **Test.** `tests/outputs/test_foreign_entries.py`.
 
 **Cost.** One `lstat` for each use of a removed path or of a new one in a cleared tree, and one more listing for each repeated one. Not timed.
+
+**A second gap,** which an independent test found too: the files of a cell's tasks were accepted by name. A listing that lacked them, or a read of other bytes in a cleared tree, was saved.
+The cell's last listing of each directory, and the digest of each such read, are now compared with what was published. That hashes the files that a cell reads from its tasks in a cleared tree.
+Repeated listings were 45 to 50% slower in one sample. A directory whose signature has not changed is no longer listed again; that was not timed.

@@ -20,3 +20,5 @@ execution as a volatile one. Both outcomes have a notice ([options](../cell-race
 
 **Tests.** `tests/notebook/test_race_outcomes.py`, `test_kernel_keeps_a_losing_execution_that_later_cells_have_used`, and
 `tests/outputs/regressions/hard_linked_output_fails_every_run.py`.
+
+**A regression.** An independent test showed that a loser removed its own working directory and crashed. It now keeps its execution.

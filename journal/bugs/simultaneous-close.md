@@ -13,7 +13,7 @@ file itself puts another event between any two opens or closes. The script then 
 [Earlier attempts](../shared-output-paths.md#merged-events) used opens and writes only as separators, which fails when both writes precede both closes.
 
 **Not fixed.** A writer is missed if its open merges with the cell's too, which mainly affects a new file before its own watch exists, or if a
-third process keeps the file open. Nothing is detected without inotify, or from another machine while the file is open.
+third process keeps the file open. A program on [another machine](../shared-output-paths.md#cells-on-two-machines) is missed while the file is open.
 
 **Test.** `tests/outputs/test_close_watch.py`. Between two cells, both merges are now covered by [writer locks](../shared-output-paths.md#writer-locks).
 

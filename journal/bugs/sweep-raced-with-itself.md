@@ -17,3 +17,6 @@ to make the work volatile, in tasks too.
 **Tests.** `tests/notebook/test_provenance.py`, and `tests/notebook/regressions/sweep_variants_*.py`.
 
 **Cost.** A sweep under `RECELL_IGNORE_PATHS` loses the concurrency of its cells. Shared cells still execute once, and tasks still run in parallel.
+
+**An independent test of the fix** found a scratch file in `TMPDIR`, which is no effect, and directories that are links to one place. Paths are now compared physically, and the variants run again if
+one of them met another process's change. It also found that one regression script had become serial, and so tested nothing.

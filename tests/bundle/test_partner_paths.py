@@ -1,7 +1,9 @@
 """A partner gets the directories and inputs that an edit needs, and no excluded file."""
 
+import contextlib
 import json
 import os
+import sqlite3
 
 import pytest
 
@@ -328,6 +330,42 @@ def test_failed_cell_restores_a_large_file_that_it_replaced(author, partner, wri
     assert path.read_bytes() == content and updated_path.read_bytes() == content + b"a"
     partner.run([setup, f"_ = {writer}(7)"])
     assert path.read_text() == "7" and not list(home.glob("backups/*/previous-*"))
+
+
+def run_failing_change(author, partner, change):
+    """Run `change` at the partner, in a cell that then fails for an absent input."""
+    setup, source = "import glob, sqlite3", "count = len(glob.glob('data/*.bin'))"
+    author.run([setup, source])
+    share_notebook(author, partner)
+    partner.run([setup, f"{source}\n{change}"], exit_code=1)
+
+
+@pytest.mark.parametrize("mode", ["a", "r+"])
+def test_failed_cell_undoes_its_update_of_a_file(author, partner, mode):
+    path = partner.root / "rows.txt"
+    path.write_text("old")
+    run_failing_change(author, partner, f"with open({str(path)!r}, {mode!r}) as file:\n    file.write('0')")
+    assert path.read_text() == "old"
+
+
+def test_failed_cell_undoes_its_update_of_a_database(author, partner, request):
+    with contextlib.closing(sqlite3.connect(path := partner.root / "rows.db")) as connection:
+        connection.execute("create table rows as select 1")
+        change = (
+            f"sqlite3.connect({str(path)!r}).executescript('insert into rows values (0)').connection.close()"
+        )
+        run_failing_change(author, partner, change)
+        request.applymarker(pytest.mark.xfail(strict=True, reason="a database is never rolled back"))
+        assert connection.execute("select * from rows").fetchall() == [(1,)]
+
+
+def test_failed_cell_restores_a_large_file_that_the_home_directory_cannot_take(author, partner):
+    partner.environment["RECELL_HOME"] = str(home := partner.root / "partner-home")
+    home.mkdir()
+    (home / "backups").touch()
+    (path := partner.root / "count.txt").write_bytes(content := bytes(2**24 + 1))
+    run_failing_change(author, partner, f"open({str(path)!r}, 'w').write('0')")
+    assert path.read_bytes() == content and not list(partner.directory.glob(".recell-partial-*"))
 
 
 def test_failed_cell_restores_a_large_tree_that_it_removed(author, partner):

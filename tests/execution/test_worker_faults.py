@@ -247,6 +247,31 @@ def test_task_of_a_killed_client_keeps_the_output_of_a_run_in_another_directory(
     assert path.read_text() == "new"
 
 
+def test_task_of_a_killed_client_keeps_the_update_of_a_cell_that_was_running(create_client, request):
+    cluster, client = create_client(stores=1, workers=1)
+    (client.directory / "later").mkdir()
+    path, signals = client.directory / "result.txt", client.signals
+    source = f"""import os, time
+open('{signals}/running', 'w').close()
+while not os.path.exists('{signals}/killed'):
+    time.sleep(0.02)
+with open('{path}', 'r+') as file:
+    file.write('new')"""
+    run = start_later_notebook(client, source)
+    wait_until((signals / "running").exists)
+    script = client.start_script(textwrap.dedent(UNSTAGED_TASK) + DIRECT_CALL % "w")
+    wait_until(lambda: client.count_starts() == 1)
+    script.kill()
+    script.wait()
+    (signals / "killed").touch()
+    run.communicate(timeout=120)
+    finish_writer(cluster, client)
+    request.applymarker(
+        pytest.mark.xfail(strict=True, reason="the cell began before the other run was killed")
+    )
+    assert run.returncode or path.read_text() == "new"
+
+
 @pytest.mark.parametrize("has_hard_link", [True, False], ids=["hard link", "lock"])
 def test_run_cannot_change_a_file_that_it_cannot_take_from_a_killed_run(create_client, has_hard_link):
     lock = "" if has_hard_link else "import fcntl; fcntl.lockf(file, fcntl.LOCK_EX); "

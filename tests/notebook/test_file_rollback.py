@@ -6,7 +6,7 @@ from recell.tracing.outputs.previous_entries import PreviousEntries
 
 
 def test_file_that_another_process_has_changed_is_kept(tmp_path):
-    path, previous = str(tmp_path / "output"), PreviousEntries(str(tmp_path / "backups"))
+    path, previous = str(tmp_path / "output"), PreviousEntries(str(tmp_path / "backups"), str(tmp_path))
     previous.capture_entry(path)
     (tmp_path / "output").write_text("own")
     change = EntryChange(previous.entries[path], read_entry_version(path))

@@ -179,6 +179,10 @@ for name in ['restored', 'target', 'b']:
         "os.rename('data/a', 'data/moved'), Path('data/moved').write_text('new')",
         "os.utime('data/a'), prepend_digit()",
         "prepend_digit(), prepend_digit()",
+        "os.link('data/a', 'other'), os.remove('data/a'), open('other', 'w').close()",
+        "directory = tempfile.mkdtemp(dir='/dev/shm')\n"
+        "shutil.copy('data/a', directory), open(f'{directory}/a', 'a').write('+')\n"
+        "shutil.move(f'{directory}/a', 'data/a'), os.rmdir(directory)",
     ],
 )
 def test_stopped_run_keeps_an_input_that_it_updated_moved_or_touched(project, source):
@@ -216,6 +220,22 @@ def test_stopped_run_names_the_changed_files_that_have_no_copy(project):
     source = "append_row(), append_row()\nwith open('data/b', 'r+') as file:\n    file.write('3')\ndel file"
     stderr = run_after_unrepeatable_cell(project, [source, CONSUMER], exit_code=1).process.stderr
     assert "data/a had 1 bytes" in stderr and f"was not kept of {project.directory}/data/b" in stderr
+
+
+def test_run_that_needs_an_unrepeatable_cell_appends_once(project, request):
+    project.run(cells := [IMPORTS, SETUP, UNREPEATABLE])
+    if project.run([*cells, "append_row()", CONSUMER], exit_code=None).process.returncode:
+        project.run()
+    request.applymarker(pytest.mark.xfail(strict=True, reason="the run after a stop repeats its appends"))
+    check_tree(project, {"a": "1+"})
+
+
+def test_stopped_run_keeps_a_large_input_that_it_updated(project, request):
+    os.truncate(project.directory / "data/b", MAX_PRECAUTIONARY_SIZE + 1)
+    source = "update_number()\nwith open('data/b', 'r+') as file:\n    file.write('3')\ndel file"
+    stderr = run_after_unrepeatable_cell(project, [source, CONSUMER], exit_code=1).process.stderr
+    request.applymarker(pytest.mark.xfail(strict=True, reason="each query of a database would copy it"))
+    assert "b" in read_kept_inputs(project, stderr)
 
 
 LARGE_SIZE = MAX_PRECAUTIONARY_SIZE + 1

@@ -53,6 +53,7 @@ CASES = {
         False,
     ),
     "hard link": (f"{OLD_FILE}; os.link('f', 'g')", WRITE, "0", False),
+    "entered directory": ("", "os.mkdir(f'd{x}'); os.chdir(f'd{x}')", "os.getcwd()[-2:]", False),
     "own patch": ("", "x == 2 and setattr(json, 'marker', 1)", "hasattr(json, 'marker')", False),
     "other patch": ("", "x == 1 and setattr(json, 'marker', 1)", "hasattr(json, 'marker')", False),
     "held reader": (f"{OLD_FILE}; file = open('f')", WRITE, "file.read()", False),

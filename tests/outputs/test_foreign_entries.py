@@ -33,6 +33,18 @@ CASES = {
 }
 
 
+def run_beside(project, source, command):
+    """Run `command` while `source` waits for it, and return the cell's reason."""
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(project.run, [SETUP.format(gate=project.log_directory), source])
+        try:
+            wait_until(lambda: (project.log_directory / "started").exists() or future.done())
+            subprocess.run(command.split(), cwd=project.directory, check=True)
+        finally:
+            (project.log_directory / "finished").touch()
+        return future.result().get_reason(2)
+
+
 @pytest.mark.parametrize(
     ("name", "is_task"), [*((name, False) for name in CASES), ("listed tree", True), ("probed tree", True)]
 )
@@ -44,19 +56,32 @@ def test_work_that_met_a_foreign_entry_executes_again(cluster, tmp_path, name, i
         project.write_file(file_name, file_name)
     work = f"({first}, wait_for_other(), {expression})[-1]"
     source = f"print(recell.task(lambda: {work}).submit().result())" if is_task else f"print({work})"
-    with ThreadPoolExecutor(1) as executor:
-        future = executor.submit(project.run, [SETUP.format(gate=project.log_directory), source])
-        try:
-            wait_until(lambda: (project.log_directory / "started").exists() or future.done())
-            subprocess.run(command.split(), cwd=project.directory, check=True)
-        finally:
-            (project.log_directory / "finished").touch()
-        assert "which another process" in future.result().get_reason(2)
+    assert "which another process" in run_beside(project, source, command)
     for status in ("executed", "restored"):
         for path in ("x", "work/x", "input"):
             (project.directory / path).unlink(missing_ok=True)
         result = project.run()
         assert (result.statuses[-1], result.texts[-1]) == (status, f"{expected}\n")
+
+
+@pytest.mark.parametrize(
+    ("first", "command", "expression"),
+    [
+        ("0", "rm work/x", "os.listdir('work')"),
+        (CLEAR, "rm work/x", "os.listdir('work')"),
+        (CLEAR, "cp a work/x", "Path('work/x').read_text(), shutil.rmtree('work')"),
+    ],
+)
+def test_cell_is_volatile_if_another_process_changed_a_file_of_its_task(
+    cluster, tmp_path, first, command, expression
+):
+    project = Project(tmp_path)
+    (project.directory / "work").mkdir()
+    project.write_file("a", "a")
+    write = "recell.task(lambda: Path('work/x').write_text('1')).submit().result()"
+    assert "which another process" in run_beside(
+        project, f"{first}\n{write}\nwait_for_other()\n{expression}", command
+    )
 
 
 def test_files_of_the_cells_own_tasks_are_not_foreign(cluster, tmp_path):

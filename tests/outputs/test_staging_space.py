@@ -1,6 +1,7 @@
 """Files that a full disk truncated must never be saved, although the work ignores the error."""
 
 import os
+import resource
 import subprocess
 
 import pytest
@@ -82,6 +83,27 @@ def test_cell_is_volatile_if_it_exceeded_its_quota(tmp_path, command):
     expected = [f"wrote to {mount.path}, where a disk quota is exceeded"] * (command in OVERFLOWING_COMMANDS)
     assert execution.list_reasons() == expected
     assert os.listdir(mount.source) == ["out"]
+
+
+def test_cell_is_volatile_if_a_program_ignored_a_refused_allocation(small_volume, request):
+    with TracedProcess(small_volume) as process:
+        reasons = process.execute("os.system('fallocate --length 100M out')").list_reasons()
+    assert (small_volume / "out").stat().st_size == 0
+    request.applymarker(
+        pytest.mark.xfail(strict=True, reason="the results of a program's writes are not seen")
+    )
+    assert reasons
+
+
+def test_cell_is_volatile_if_a_file_reached_the_size_limit(tmp_path):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (2**30, limits[1]))
+    try:
+        with TracedProcess(tmp_path) as process:
+            source = "with open('out', 'wb', buffering=0) as file: file.seek(2**30 - 1), file.write(b'ab')"
+            assert "ulimit -f" in process.execute(source).list_reasons()[0]
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
 
 
 def test_cell_is_volatile_if_another_program_freed_its_full_disk(small_volume):

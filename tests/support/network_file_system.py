@@ -169,7 +169,7 @@ def _serve_requests(source: str, mount_path: str, log_path: str, options: MountO
 
         def write(self, path, data, offset, fh):
             if options.quota:
-                used_size = sum(item.stat().st_size for item in Path(source).rglob("*"))
+                used_size = sum(item.lstat().st_size for item in Path(source).rglob("*"))
                 if not (data := data[: max(options.quota - used_size, 0)]):
                     raise OSError(errno.EDQUOT, path)
             return os.pwrite(fh, data, offset)

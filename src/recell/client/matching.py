@@ -245,8 +245,9 @@ def _publish_group(
 
             with suspend_tracing():
                 resolver = LinkResolver(PathMapper(view))
+                resolver.prefetch_parents(file.path for _, record in reused for file in record.files)
                 for item, record in reused:
-                    check_aliases(record.files, item.observations.copy, resolver)
+                    check_aliases(record.files, item.observations, resolver)
         if files := [file for record in effects for file in record.files]:
             file_view.install_effects(files, view, min(item.submission_time for item in group))
     except (KeyError, ContentMissingError, OutputConflictError) as error:

@@ -87,6 +87,7 @@ class WrittenFiles:
             if self._get_change_time(path) < when
             and (kind is ObservationKind.FILE or log.probe_times.get(path, -math.inf) > when)
         ]
+        paths += self._find_unrecorded_mismatches(log, view)
         if log.overwritten_paths or log.closed_versions:
             from recell.tracing.outputs.close_watch import find_overwritten_paths
 
@@ -132,9 +133,39 @@ class WrittenFiles:
             resolve_entry = LinkResolver(self._get_mapper(view)).resolve_entry
             task_paths = list_kept_paths([resolve_entry(path)[1] for path in self.list_changed_paths()])
         return [
-            VolatileReason(describe_foreign_entry(path), VolatileKind.EXTERNAL_ACCESS)
+            VolatileReason(describe_foreign_entry(path), VolatileKind.CONCURRENT_CHANGE)
             for path in sorted(paths - task_paths)[:MAX_DESCRIBED_PATHS]
         ]
+
+    def _find_unrecorded_mismatches(self, log: AccessLog, view: View) -> Iterator[str]:
+        """Yield the tasks' files that a listing of the cell lacked, or that differed in its cleared tree."""
+        if not (self._published and (log.listed_names or log.foreign_reads)):
+            return
+        with suspend_tracing():
+            resolver, published = LinkResolver(self._get_mapper(view), log.writes), self._published.copy()
+            resolver.prefetch_parents(published)
+            paths = {resolver.resolve_entry(path)[1]: path for path in published}
+
+        def is_current(path: str, access_time: float) -> bool:
+            deletion_times = (
+                self._deletion_times.get(tree, 0.0) for tree in (path, *iterate_ancestors(path))
+            )
+            when, change_times = self._published[path][0], (self._get_change_time(path), *deletion_times)
+            return when < access_time and not any(when < item for item in change_times)
+
+        for physical_path, path in paths.items():
+            directory, _, name = physical_path.rpartition("/")
+            if (
+                (listing := log.listed_names.get(directory))
+                and name not in listing[1]
+                and is_current(path, listing[0])
+            ):
+                yield path
+        for physical_path, read_time, digest in log.foreign_reads:
+            # The cell may have removed the file since, which does not excuse what it read.
+            when, content = self._published.get(path := paths.get(physical_path, ""), (0.0, NO_CONTENT))
+            if content and when < read_time and digest != get_digest(content):
+                yield path
 
     def _describe_changed_links(self, change_times: dict[str, float]) -> list[VolatileReason]:
         """The saved paths of the tasks' outputs lead elsewhere once the cell has changed a link in them."""
@@ -163,8 +194,9 @@ class WrittenFiles:
         if not (own_paths and (task_paths := self.list_changed_paths())):
             return []
         with suspend_tracing():
-            resolve_entry = LinkResolver(self._get_mapper(view)).resolve_entry
-            entries = list(map(resolve_entry, own_paths + task_paths))
+            resolver = LinkResolver(self._get_mapper(view), log.writes)
+            resolver.prefetch_parents(own_paths + task_paths)
+            entries = list(map(resolver.resolve_entry, own_paths + task_paths))
         if all(path == physical_path for path, physical_path in entries):
             return []
         paths = {physical_path: path for path, physical_path in entries[: len(own_paths)]}
@@ -206,6 +238,6 @@ def _get_state(kind: ObservationKind, content: Content) -> bytes:
 
 def _describe_paths(paths: Iterable[str]) -> list[VolatileReason]:
     return [
-        VolatileReason(f"wrote {path}, which another process then changed", VolatileKind.EXTERNAL_ACCESS)
+        VolatileReason(f"wrote {path}, which another process then changed", VolatileKind.CONCURRENT_CHANGE)
         for path in sorted(set(paths))[:MAX_DESCRIBED_PATHS]
     ]

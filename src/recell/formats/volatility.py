@@ -17,6 +17,7 @@ class VolatileKind(enum.StrEnum):
     OTHER = "other"  # The subject is a description, which is only displayed.
     EXTERNAL_ACCESS = "external_access"  # As OTHER, for an access that leaves no state in the process.
     UNTRACKED_CHANGE = "untracked_change"  # As OTHER, if the work may have changed files beyond its effects.
+    CONCURRENT_CHANGE = "concurrent_change"  # As EXTERNAL_ACCESS, for another process's change of an output.
     EXCEPTION = "exception"
     INTERRUPT = "interrupt"
     KILLED_PROGRAM = "killed_program"  # The subject is the name of the signal.
@@ -38,6 +39,7 @@ _TEMPLATES = {
     VolatileKind.OTHER: "{}",
     VolatileKind.EXTERNAL_ACCESS: "{}",
     VolatileKind.UNTRACKED_CHANGE: "{}",
+    VolatileKind.CONCURRENT_CHANGE: "{}",
     VolatileKind.EXCEPTION: "raised an exception",
     VolatileKind.INTERRUPT: "was interrupted",
     VolatileKind.KILLED_PROGRAM: "ran a program that was killed by {}",

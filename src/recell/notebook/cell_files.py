@@ -49,8 +49,9 @@ class CellFiles:
         if cell.entry.effects:
             from recell.tracing.outputs.aliases import LinkResolver
 
-            resolver = LinkResolver(self._create_mapper())
             with contextlib.suppress(ContentMissingError):  # `reinstall_effects` would raise it too.
+                resolver = LinkResolver(self._create_mapper(), self.load_effects([cell]))
+                resolver.prefetch_parents(item.path for item in self.load_effects([cell]))
                 paths = (
                     (item.path, *resolver.resolve_entry(item.path)) for item in self.load_effects([cell])
                 )
@@ -60,14 +61,22 @@ class CellFiles:
 
     def check_aliases(self, cell: SavedCell) -> None:
         """Raise OutputConflictError if links now lead an output of `cell` to another path that it used."""
-        if cell.entry.effects:
-            from recell.tracing.outputs.aliases import LinkResolver, check_aliases
+        if not cell.entry.effects:
+            return
+        from recell.tracing.outputs.aliases import LinkResolver, changes_existence, check_aliases
+        from recell.tracing.outputs.trees import map_requests
 
-            check_aliases(
-                self.load_effects([cell]),
-                lambda: load_record(self._session.store, cell.entry.observations, list[Observation]),
-                LinkResolver(self._create_mapper()),
-            )
+        resolver = LinkResolver(self._create_mapper(), effects := self.load_effects([cell]))
+        resolver.prefetch_parents(item.path for item in effects)
+        entries = {resolver.resolve_entry(item.path): item for item in effects}
+        parents = {os.path.dirname(physical_path) for _, physical_path in entries}
+        leaves = [paths for paths in entries if paths[1] not in parents]
+        # The observations may be many, and describe the files after a cell whose outputs are all in place.
+        if any(path != physical_path for path, physical_path in entries) or any(
+            map_requests(lambda paths: changes_existence(paths[1], entries[paths]), leaves)
+        ):
+            observations = load_record(self._session.store, cell.entry.observations, list[Observation])
+            check_aliases(effects, observations, resolver)
 
     def reinstall_effects(self, cells: list[SavedCell]) -> None:
         """As `install_effects`, for `cells` of this run. Their log files keep their content."""
@@ -135,7 +144,7 @@ class CellFiles:
             self.install_effects([cell])
 
     def _restore_postponing_deletions(self, cell: SavedCell) -> None:
-        from recell.tracing.outputs.destinations import check_deletions, find_type_changes
+        from recell.tracing.outputs.destinations import check_deletions, find_type_changes, mark_replacement
         from recell.tracing.outputs.effects import collapse_effects
         from recell.tracing.outputs.trees import list_kept_paths, list_removals
 
@@ -149,6 +158,10 @@ class CellFiles:
         if has_links or (removals and not self.postpones_deletions) or find_type_changes(entries, types):
             self.install_effects([cell])
             return
+        resolve_directory = functools.cache(os.path.realpath)
+        for parent, name in map(os.path.split, entries if self._obsolete_paths else ()):
+            if os.path.join(resolve_directory(parent), name) in self._obsolete_paths:
+                entries[os.path.join(parent, name)] = mark_replacement(entries[os.path.join(parent, name)])
         if entries:
             self._session.file_view.install_effects(list(entries.values()))
         if removals or self._obsolete_paths:

@@ -6,6 +6,7 @@ import os
 import shutil
 from collections.abc import Callable, Collection, Iterable
 
+from recell.client.session import get_session
 from recell.cluster.embedded import get_home_directory
 from recell.formats.trace import EffectKind, ObservationKind
 from recell.formats.volatility import VolatileKind, VolatileReason
@@ -13,11 +14,14 @@ from recell.notebook.file_rollback import EntryChange, FileRollback
 from recell.notebook.temporary_directories import is_removed_at_exit
 from recell.tracing.files.signatures import read_entry_version
 from recell.tracing.locations.paths import is_covered, is_utf8, iterate_ancestors
+from recell.tracing.outputs.close_watch import is_file_open
 from recell.tracing.outputs.previous_entries import PreviousEntries
 from recell.tracing.outputs.publisher import change_listeners
 from recell.tracing.outputs.trees import map_requests
 from recell.tracing.recording.access_log import AccessLog, PreviousEntry
 from recell.tracing.scope import state
+
+_SQLITE_HEADER = b"SQLite format 3\0"
 
 
 class CellFileChanges(contextlib.ExitStack):
@@ -27,7 +31,8 @@ class CellFileChanges(contextlib.ExitStack):
         super().__init__()
         self._directory = str(get_home_directory() / "backups" / f"discarded-{os.urandom(4).hex()}")
         # By physical path, what the publications of tasks replaced, and the versions that they left.
-        self._published, self._published_versions = PreviousEntries(self._directory), dict[str, bytes]()
+        self._published = PreviousEntries(self._directory, get_session().directory)
+        self._published_versions: dict[str, bytes] = {}
         self.callback(setattr, state, "previous_entry_directory", state.previous_entry_directory)
         state.previous_entry_directory = self._directory
         change_listeners.append(self._capture_destinations)
@@ -38,17 +43,22 @@ class CellFileChanges(contextlib.ExitStack):
 
         Raises OSError.
         """
-        rollback = FileRollback(self._list_changes(log, task_paths), self._directory)
+        directory, fallback = self._directory, self._published.fallback_directory
+        if os.path.isdir(fallback):  # RECELL_HOME has no space for the invalid files either.
+            directory = os.path.join(os.path.dirname(fallback), f"recell-{os.path.basename(directory)}")
+        rollback = FileRollback(self._list_changes(log, task_paths), directory)
         rollback.restore_entries()
         rollback.remove_unrestored_files(_list_rewritten_files(log))
         rollback.remove_directories()
-        with contextlib.suppress(OSError):
-            os.rmdir(self._directory)
-        return self._directory if os.path.isdir(self._directory) else None
+        for path in (self._directory, fallback):
+            with contextlib.suppress(OSError):
+                os.rmdir(path)
+        return directory if os.path.isdir(directory) else None
 
     def accept_changes(self) -> None:
         """Remove the copies of the replaced files, instead of `undo_changes`."""
-        shutil.rmtree(self._directory, ignore_errors=True)
+        for directory in (self._directory, self._published.fallback_directory):
+            shutil.rmtree(directory, ignore_errors=True)
 
     def _list_changes(self, log: AccessLog, task_paths: Iterable[str]) -> dict[str, EntryChange]:
         """In a kernel, the tasks of earlier cells may have published other files meanwhile."""
@@ -92,12 +102,20 @@ def _read_versions(paths: list[str]) -> dict[str, bytes]:
 
 
 def _list_own_entries(log: AccessLog) -> dict[str, PreviousEntry]:
-    """An open lock file or write-ahead log is shared with other processes, so it has to stay."""
+    """An open lock file or write-ahead log is shared with other processes, so it has to stay.
+
+    So does an updated file that any process has open, or a database, whose journal may not match its past.
+    """
     open_paths = {
         os.path.realpath(path)
         for path in log.transient_paths
         if VolatileReason(path, VolatileKind.OPEN_FILE) in log.volatile_reasons
     }
+    for path in log.previous_entries.keys() & map(os.path.realpath, log.modified_in_place):
+        content = log.previous_entries[path].content
+        is_database = content is None or content.startswith(_SQLITE_HEADER)
+        if is_database or path in log.overwritten_paths or is_file_open(path):
+            open_paths.add(path)
     return {path: entry for path, entry in log.previous_entries.items() if path not in open_paths}
 
 

@@ -19,6 +19,7 @@ from recell.notebook.cell_index import SavedCell
 from recell.notebook.cell_sequence import CellSequence, Step
 from recell.notebook.dependencies import join_phrases
 from recell.tracing.files.states import TEMPORARY_PREFIX, get_status, list_directory
+from recell.tracing.outputs.backups import sync_copies
 from recell.tracing.outputs.input_backups import (
     COMPLETE_NAME,
     LOG_NAME,
@@ -114,6 +115,9 @@ class RewrittenInputs:
             except OSError:  # Without its log, the directory is not taken for that of a killed run.
                 InputBackups.current, directory = None, source
                 Path(backups.directory, LOG_NAME).unlink(missing_ok=True)
+            paths = [f"{root}/{name}" for root, _, names in os.walk(directory) for name in names]
+            with contextlib.suppress(OSError):  # A copy that is not durable yet is still worth naming.
+                sync_copies(paths, os.path.dirname(directory))
             self._session.notify(
                 f"The previous content of the inputs that this run replaced or removed is in {directory}, "
                 "under their absolute paths"

@@ -19,29 +19,36 @@ from recell.client.session import Session
 from recell.formats.errors import InvalidInputError, RecellError
 from recell.formats.records import load_record
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind
+from recell.formats.volatility import VolatileKind
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.checkpoint_records import list_modified_files
 from recell.notebook.checkpoints import StoredCheckpoint, find_checkpoint
 from recell.notebook.dependencies import join_phrases
 from recell.tracing.locations.paths import (
     MODULE_SEARCH_PATTERNS,
+    PathMapper,
     format_subject,
     iterate_ancestors,
     split_listing_subject,
 )
 from recell.tracing.observations.assumptions import PATH_KINDS
+from recell.tracing.outputs.aliases import LinkResolver
 
 MAX_VARIANT_COUNT = 10_000
 
 
 @dataclass(eq=False)
 class Execution:
-    """The subjects that one execution of a cell, with its tasks, has used. Variants may share it."""
+    """The subjects that one execution of a cell, with its tasks, has used. Variants may share it.
+
+    Links among their parents are resolved. If it `has_raced`, another process changed one of its files.
+    """
 
     changes: set[str]
     removed_trees: set[str]
     reads: set[str]
-    listings: list[str]
+    listings: list[tuple[str, str]]  # The directory and the pattern of each.
+    has_raced: bool
 
 
 @dataclass(eq=False)
@@ -122,6 +129,10 @@ class Sweep:
         if paths := _find_conflicts(variants):
             self._notify(f"Running those again one at a time, because they raced for {_format_paths(paths)}")
             return remaining
+        # A scratch file in TMPDIR is no effect, so only the executions that met each other show that race.
+        if any(execution.has_raced for item in remaining for execution in item.executions):
+            self._notify("Running those again one at a time, because one's file changed while it ran")
+            return remaining
         if all(item.status == "complete" for item in remaining):
             return []
         # A failed cell's writes are unknown. They may have caused a failure, or changed another's output.
@@ -176,11 +187,28 @@ class Sweep:
             effects = load_record(self._session.store, cell.entry.effects, Effects).files
             observations = load_record(self._session.store, cell.entry.observations, list[Observation])
             changes = {item.path for item in effects if item.kind is not EffectKind.MAKE_DIRECTORY}
+            reasons = cell.record.volatile_reasons
+            changed_inputs = {item.subject for item in reasons if item.kind is VolatileKind.CHANGED_INPUT}
+            resolver = LinkResolver(mapper := PathMapper(self._session.file_view.get_view()))
+            listings = (
+                split_listing_subject(item.subject)
+                for item in observations
+                if item.kind is ObservationKind.LISTING
+            )
+
+            def resolve_subjects(subjects: Iterable[str]) -> set[str]:
+                return {mapper.to_subject(resolver.resolve_entry(item)[1]) for item in subjects}
+
             execution = Execution(
-                changes | list_modified_files([cell.record], roots),
-                {item.path for item in effects if item.kind is EffectKind.DELETE},
-                {item.subject for item in observations if item.kind in PATH_KINDS},
-                [item.subject for item in observations if item.kind is ObservationKind.LISTING],
+                resolve_subjects(changes | list_modified_files([cell.record], roots)),
+                resolve_subjects(item.path for item in effects if item.kind is EffectKind.DELETE),
+                resolve_subjects(item.subject for item in observations if item.kind in PATH_KINDS),
+                [
+                    (mapper.to_subject(resolver.resolve_directory(path + "/")[1]), pattern)
+                    for path, pattern, _ in listings
+                ],
+                cell.record.has_volatile_kind(VolatileKind.CONCURRENT_CHANGE)
+                or not changed_inputs.issubset(map(format_subject, changes)),
             )
             self._executions.setdefault(key, execution)
         return self._executions[key]
@@ -217,7 +245,7 @@ def _find_conflicts(variants: Iterable[Variant]) -> list[str]:
 
     def list_used_subjects(execution: Execution) -> Iterator[str]:
         yield from execution.changes | execution.reads
-        for directory, pattern, _ in map(split_listing_subject, execution.listings):
+        for directory, pattern in execution.listings:
             if pattern not in MODULE_SEARCH_PATTERNS:
                 parent = directory.rstrip("/")
                 yield from (f"{parent}/{name}" for name in fnmatch.filter(names.get(parent, ()), pattern))

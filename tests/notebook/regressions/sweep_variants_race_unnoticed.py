@@ -48,6 +48,7 @@ OPTIONS, CELLS = select_case(
 
 
 def run_sweep(site):
+    del site.environment["RECELL_IGNORE_PATHS"]  # It would make the variants run one at a time.
     imports = "import os, shutil, time\nfrom pathlib import Path"
     site.write_notebook("analysis.ipynb", [imports, 'scale, method = 1, "direct"', *CELLS])
     notebook = nbformat.read(site.directory / "analysis.ipynb", 4)

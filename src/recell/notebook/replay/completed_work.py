@@ -15,7 +15,12 @@ from recell.notebook.records import CellRecord
 from recell.notebook.state import State
 
 # The volatile reasons that leave nothing in the process. Any other cell executes again.
-_EXTERNAL_KINDS = (VolatileKind.EXTERNAL_ACCESS, VolatileKind.MODIFIED_FILE, VolatileKind.CHANGED_INPUT)
+_EXTERNAL_KINDS = (
+    VolatileKind.EXTERNAL_ACCESS,
+    VolatileKind.CONCURRENT_CHANGE,
+    VolatileKind.MODIFIED_FILE,
+    VolatileKind.CHANGED_INPUT,
+)
 
 
 class CompletedCell(msgspec.Struct):

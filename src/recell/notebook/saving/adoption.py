@@ -3,6 +3,7 @@
 journal/cell-races.md lists what can be undone.
 """
 
+import os
 from collections.abc import Container, Sequence
 
 from msgspec.structs import replace
@@ -43,6 +44,8 @@ def undo_execution(
         subjects = _list_undetermined_subjects(own_effects, effects)
         if subject := min((item for item in subjects if not is_covered(item, new_paths)), default=""):
             return f"its change of {format_subject(subject)} cannot be undone"
+        if is_covered(os.getcwd(), {os.path.realpath(mapper.require_path(item)) for item in subjects}):
+            return "it has entered a directory that only it created"
         if subject := files.find_open_output(winner) or "":
             return f"it has {format_subject(subject)} open"
         files.check_aliases(winner)

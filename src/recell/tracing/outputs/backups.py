@@ -1,7 +1,9 @@
 """Keeps the files that a publication replaces or deletes, unless the store has their content."""
 
 import contextlib
+import errno
 import os
+from collections.abc import Collection
 
 from recell.formats.content import MAX_INLINE_SIZE, ContentStore, make_stored_content
 from recell.formats.file_locks import copy_file
@@ -9,7 +11,9 @@ from recell.formats.trace import View
 from recell.tracing.files.signatures import get_file_size
 from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.files.states import get_status
-from recell.tracing.outputs.trees import map_requests
+from recell.tracing.files.threads import map_file_operation
+from recell.tracing.locations.paths import is_covered
+from recell.tracing.outputs.trees import list_kept_paths, map_requests
 
 
 class Backups:
@@ -44,9 +48,28 @@ class Backups:
         }
         missing = set(self._store.find_missing(list(contents.values()))) if contents else set()
         home = os.path.expanduser(self._view.environ.get("RECELL_HOME") or "~/.recell")
+        first_index = len(self.paths)
         for path in paths:
             if path not in contents or contents[path] in missing:
                 directory = os.path.join(home, "backups", digests.get(path, os.urandom(8))[:8].hex())
                 os.makedirs(directory, 0o700, exist_ok=True)
                 with contextlib.suppress(FileNotFoundError):
                     self.paths.append(copy_file(path, os.path.join(directory, os.path.basename(path))))
+        sync_copies(self.paths[first_index:], home)
+
+
+def sync_copies(paths: Collection[str], root: str) -> None:
+    """Make the files `paths`, and their names in `root`, survive a power loss. Raises OSError."""
+
+    def sync_entry(path: str) -> None:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        except OSError as error:
+            if error.errno != errno.EINVAL:  # The file system cannot sync such an entry.
+                raise
+        finally:
+            os.close(descriptor)
+
+    roots = {root.rstrip("/")}
+    map_file_operation(sync_entry, [path for path in list_kept_paths(paths) if is_covered(path, roots)])

@@ -15,7 +15,7 @@ Both events can merge, so cells do not rely on them alone: each holds a lock (wr
 more close event before it releases its own. The earlier one sees that lock or that event.
 
 A cell whose files cannot be watched, or whose events are lost, is volatile. Another program can be missed if
-both its `open` and its `close` merge with the cell's, and so can a process on another machine until the
+both its `open` and its `close` merge with the cell's, and so can one on another machine until the
 `close` is handled.
 """
 
@@ -179,6 +179,7 @@ class CloseWatch:
             self._locks.close()
             for watch_descriptor in (*self._directories, *self._file_watches.values()):
                 libc.inotify_rm_watch(self._events.descriptor, watch_descriptor)
+        self._overwritten_paths |= self._locks.remote_conflicts
         versions = {path: list(file.versions) for path, file in self._files.items() if file.versions}
         return set(filter(self._may_have_changed, self._overwritten_paths)), versions
 
@@ -257,9 +258,9 @@ class CloseWatch:
             return bool(file and file.unclosed_count and not file.open_count)
 
         with self._events:
-            closed_paths = [path for path in paths if lacks_close_event(path) and not _is_file_open(path)]
+            closed_paths = [path for path in paths if lacks_close_event(path) and not is_file_open(path)]
         if closed_paths:
-            with self._events:  # Handles the closes that preceded `_is_file_open`.
+            with self._events:  # Handles the closes that preceded `is_file_open`.
                 self._overwritten_paths.update(filter(lacks_close_event, closed_paths))
 
     def _watch_file(self, path: str) -> None:
@@ -366,7 +367,7 @@ def _read_settled_signature(path: str) -> bytes:
     return b""
 
 
-def _is_file_open(path: str) -> bool:
+def is_file_open(path: str) -> bool:
     return isinstance(call_isolated(_request_lease, path), BlockingIOError)
 
 

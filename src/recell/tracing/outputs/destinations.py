@@ -8,13 +8,21 @@ import posix
 import stat
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
+from msgspec.structs import replace
+
 from recell.formats.trace import EffectKind, FileEffect, Observation, ObservationKind
 from recell.tracing.files.states import get_status
 from recell.tracing.locations.paths import PathMapper, is_covered, strip_selector
 from recell.tracing.outputs.errors import OutputConflictError
 from recell.tracing.outputs.input_backups import InputBackups
 from recell.tracing.outputs.kept_files import has_other_names
-from recell.tracing.outputs.permissions import FILE_ONLY, REPLACES_ENTRY, WRITTEN_THROUGH
+from recell.tracing.outputs.permissions import (
+    FILE_ONLY,
+    HAS_HARD_LINKS,
+    KEEPS_MODE,
+    REPLACES_ENTRY,
+    WRITTEN_THROUGH,
+)
 from recell.tracing.outputs.trees import list_kept_paths, map_requests
 
 _PATH_KINDS = (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LISTING, ObservationKind.LINK)
@@ -63,21 +71,22 @@ def check_deletions(effects: Sequence[FileEffect], mapper: PathMapper) -> list[F
 
 def resolve_destinations(
     entries: dict[str, FileEffect], deleted_trees: Collection[str]
-) -> tuple[dict[str, FileEffect], set[str], set[str]]:
+) -> tuple[dict[str, FileEffect], set[str], set[str], set[str]]:
     """Return `entries` with the links followed that an open would follow, and the paths of the other links.
 
-    The third item has the files with several hard links that the work would have rewritten in place.
+    The third item has the files with several hard links that the work would have rewritten in place, and the
+    fourth those that it would have separated from their other names.
     Raises OutputConflictError for a destination of another type. Those in `deleted_trees` are replaced.
     """
-    paths = [
-        path
-        for path, effect in entries.items()
-        if effect.kind is not EffectKind.MAKE_DIRECTORY and not is_covered(path, deleted_trees)
-    ]
-    resolved, links, hard_links = dict(entries), set(), set()
+    paths = [path for path, effect in entries.items() if effect.kind is not EffectKind.MAKE_DIRECTORY]
+    resolved, links, hard_links, shared_files = dict(entries), set(), set(), set()
     for path, status in _get_statuses(paths).items():
         effect, file_type = entries[path], stat.S_IFMT(status.st_mode)
         is_rewrite = effect.kind is EffectKind.WRITE and not effect.mode & REPLACES_ENTRY
+        if effect.mode & (REPLACES_ENTRY | HAS_HARD_LINKS) == REPLACES_ENTRY and _is_hard_linked(status):
+            shared_files.add(path)
+        if deleted_trees and is_covered(path, deleted_trees):
+            continue
         if file_type not in (stat.S_IFREG, stat.S_IFLNK):
             raise OutputConflictError(path)
         if file_type == stat.S_IFLNK and is_rewrite:
@@ -93,7 +102,13 @@ def resolve_destinations(
             links.add(path)
         elif is_rewrite and _is_hard_linked(status):
             hard_links.add(path)
-    return resolved, links, hard_links
+    return resolved, links, hard_links, shared_files
+
+
+def mark_replacement(effect: FileEffect) -> FileEffect:
+    """Return `effect` for a path whose entry an earlier deletion would have removed."""
+    is_file = effect.kind is EffectKind.WRITE
+    return replace(effect, mode=effect.mode & ~KEEPS_MODE | REPLACES_ENTRY) if is_file else effect
 
 
 def check_permissions(entries: Mapping[str, FileEffect]) -> None:

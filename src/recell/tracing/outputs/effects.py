@@ -14,7 +14,7 @@ from recell.tracing.files.snapshot import FileSnapshot
 from recell.tracing.files.threads import map_file_operation
 from recell.tracing.locations.paths import PathMapper, is_covered
 from recell.tracing.outputs.backups import Backups
-from recell.tracing.outputs.destinations import check_deletions
+from recell.tracing.outputs.destinations import check_deletions, mark_replacement
 from recell.tracing.outputs.handoff import remove_entries
 from recell.tracing.outputs.publisher import Publisher
 from recell.tracing.recording.access_log import AccessLog, Write
@@ -122,4 +122,6 @@ def collapse_effects(
             deleted_trees.add(path)
         else:
             entries.setdefault(path, effect)
+    for path in [path for path in entries if is_covered(path, deleted_trees)] if deleted_trees else ():
+        entries[path] = mark_replacement(entries[path])
     return entries, deleted_trees

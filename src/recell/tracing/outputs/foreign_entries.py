@@ -26,12 +26,15 @@ class ForeignEntries:
         # The entry that each removal concerned. It is still there if the call fails.
         self._removed_entries: dict[str, tuple[int, int] | None] = {}
         self._link_targets: dict[str, bytes] = {}
+        self._link_sources: dict[str, str] = {}
 
     def add_entry(self, path: str) -> None:
         self._removed_entries.pop(path, None)
         self._link_targets.pop(path, None)
 
-    def add_link(self, path: str, target: bytes) -> None:
+    def add_link(self, path: str, target: bytes, source: str = "") -> None:
+        """A link that is moved from `source` stays there if the call fails, as between file systems."""
+        self._link_sources[path] = source
         self._link_targets[path] = target
 
     def add_removal(self, path: str, status: os.stat_result | None) -> None:
@@ -44,7 +47,8 @@ class ForeignEntries:
     def check_entry(self, path: str, is_output: bool) -> None:
         """The work meets `path`, which `is_output` or else is in a tree that the work has cleared."""
         if path in self._link_targets:
-            if read_link(self._locate(path)) != self._link_targets[path]:
+            locations = map(self._locate, filter(None, [path, self._link_sources[path]]))
+            if self._link_targets[path] not in map(read_link, locations):
                 self.add_path(path)
         elif (path in self._removed_entries or not is_output) and (
             status := get_status(self._locate(path), follow_symlinks=False)

@@ -37,7 +37,8 @@ LOG_NAME, VIEW_NAME, COMPLETE_NAME = "log", "view", "complete"
 MAX_SEARCH_COUNT = 16
 _RECORD_SIZE = struct.Struct("<Q")
 # An observation with this signature describes a change of the physical path in its subject. The state of an
-# _ORIGIN is the result of `_get_origin`. That of an _UNKEPT is the previous signature, and 1 for an append.
+# _ORIGIN has the inode number of a moved file, or 0, and the result of `_get_origin`. That of an _UNKEPT is
+# the previous signature, and 1 for an append.
 _CHANGE_TAG, _ORIGIN, _UNKEPT = b"change", ObservationKind.LINK, ObservationKind.PROBE
 
 
@@ -82,6 +83,7 @@ class UnloggedBackups:
     ) -> None:
         if status and _is_regular_file(path, status, change) and change is not Change.APPEND:
             path = os.path.realpath(path)
+            _keep_linked_again([self.directory], path, status, change)
             _keep_in_shared_directory(self.directory, path, path, status, change, is_required=is_read)
 
     def save_tree(self, path: str) -> None:
@@ -112,7 +114,7 @@ class InputBackups:
         self._logged_inputs: set[Observation] = set()
         self._signatures: set[bytes] = set()
         self._inputs_by_name: defaultdict[str, set[Observation]] = defaultdict(set)
-        self._origins: dict[str, str] = {}
+        self._origins: dict[str, tuple[int, str]] = {}
         self._unkept_versions: dict[str, bytes] = {}
 
     def add_inputs(self, observations: Iterable[Observation]) -> None:
@@ -144,13 +146,19 @@ class InputBackups:
 
     def add_outputs(self, paths: Iterable[str]) -> None:
         """The run is about to write the physical `paths` anew, so their next content is not the user's."""
-        self._add_origins(dict.fromkeys(paths, ""))
+        self._add_origins(dict.fromkeys(paths, (0, "")))
 
     def add_move(self, source: str, destination: str, suffixes: Collection[str]) -> None:
         """The files at `suffixes` of the physical `source` are about to move to those of `destination`."""
         if not all(source + item in self._origins for item in suffixes):
             self._update_index(lambda: _contains_name(self._encoded, os.path.basename(source)))
-        self._add_origins({destination + item: self._get_origin(source + item) for item in suffixes})
+        self._add_origins(
+            {
+                destination + item: (status.st_ino, self._get_origin(source + item, status))
+                for item in suffixes
+                if (status := get_status(source + item, follow_symlinks=False))
+            }
+        )
 
     def save_file(
         self, path: str, status: os.stat_result | None, change: Change, is_read: bool = False
@@ -158,11 +166,13 @@ class InputBackups:
         """Keep the file `path` if it `is_read` or is in the log, unless the run has written it."""
         if not (status and _is_regular_file(path, status, change)):
             return
+        if not _keep_linked_again([self.directory, self.shared_directory], path, status, change):
+            self._add_changes(_UNKEPT, [(os.path.realpath(path), get_signature(status) + b"\0")])
         with contextlib.suppress(OSError, ValueError):  # The run has ended.
             if change is Change.APPEND or is_read or self._is_input(path, status):
                 physical_path = os.path.realpath(path)
                 self._update_index(lambda: _contains_name(self._encoded, os.path.basename(physical_path)))
-                origin = self._get_origin(physical_path)
+                origin = self._get_origin(physical_path, status)
                 if origin and not self._keep_file(path, physical_path, origin, status, change):
                     version = get_signature(status) + bytes([change is Change.APPEND])
                     self._add_changes(_UNKEPT, [(physical_path, version)])
@@ -205,13 +215,17 @@ class InputBackups:
                 self.shared_directory, physical_path, origin, status, change, is_required
             )
 
-    def _get_origin(self, path: str) -> str:
+    def _get_origin(self, path: str, status: os.stat_result) -> str:
         """Return where the file at the physical `path` was before the run, or "" if the run wrote it."""
-        return self._origins.get(path, path) if self.is_complete() else path
+        inode, origin = self._origins.get(path, (0, path))
+        return origin if inode in (0, status.st_ino) and self.is_complete() else path  # A move may fail.
 
-    def _add_origins(self, origins: dict[str, str]) -> None:
+    def _add_origins(self, origins: dict[str, tuple[int, str]]) -> None:
         self._origins |= origins
-        self._add_changes(_ORIGIN, ((path, os.fsencode(origin)) for path, origin in origins.items()))
+        self._add_changes(
+            _ORIGIN,
+            ((path, b"%d %s" % (inode, os.fsencode(origin))) for path, (inode, origin) in origins.items()),
+        )
 
     def _add_changes(self, kind: ObservationKind, states: Iterable[tuple[str, bytes]]) -> None:
         if changes := [
@@ -272,8 +286,9 @@ class InputBackups:
             if item.subject not in self._unkept_versions or not item.state[-1]:
                 self._unkept_versions[item.subject] = item.state
         else:
-            self._origins[item.subject] = os.fsdecode(item.state)
-            if item.state:  # Moving a file reads it.
+            inode, _, origin = item.state.partition(b" ")
+            self._origins[item.subject] = int(inode), os.fsdecode(origin)
+            if origin:  # Moving a file reads it.
                 self._inputs_by_name[item.subject.rpartition("/")[2]].add(item)
 
 
@@ -283,6 +298,19 @@ def _is_regular_file(path: str, status: os.stat_result, change: Change) -> bool:
 
 def _contains_name(data: bytes, name: str) -> bool:
     return is_utf8(name) and b"/" + name.encode() in data
+
+
+def _keep_linked_again(directories: list[str], path: str, status: os.stat_result, change: Change) -> bool:
+    """Separate from `path` the links that `directories` have to it. Return False if one could not be kept."""
+    if change is Change.UNLINK or status.st_nlink < 2:
+        return True
+    try:
+        names = [(item, name) for item in map(KeptFiles, directories) for name in item.unlink_copies(status)]
+        path = os.path.realpath(path)
+        results = [item.keep_file(path, name, os.stat(path), change, True) for item, name in names]
+        return all(results)
+    except OSError:
+        return False
 
 
 def _keep_in_shared_directory(

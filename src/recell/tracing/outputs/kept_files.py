@@ -8,7 +8,6 @@ import glob
 import os
 import shutil
 import stat
-from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -58,10 +57,8 @@ class KeptFiles:
         Return False if it is beyond MAX_PRECAUTIONARY_SIZE, unless it `is_required`. Raises OSError.
         """
         root = f"{self._directory}/{COPIES_NAME}"
-        if kept_status := get_status(root + name):
-            if change is Change.UNLINK or not os.path.samestat(kept_status, status):
-                return True
-            os.unlink(root + name)  # The removal for which it was linked has failed.
+        if os.path.lexists(root + name):
+            return True
         usage = get_status(usage_path := f"{self._directory}/{USAGE_NAME}")
         total_size = (usage.st_size if usage else 0) * BLOCK_SIZE + max(status.st_size, 1)
         if (is_large := total_size > MAX_PRECAUTIONARY_SIZE) and (
@@ -75,6 +72,17 @@ class KeptFiles:
         with open(usage_path, "ab") as file:
             file.write(bytes(-(-status.st_size // BLOCK_SIZE) or 1))
         return True
+
+    def unlink_copies(self, status: os.stat_result) -> list[str]:
+        """Remove the kept links to the file with `status`, and return their names for `keep_file`.
+
+        A change in place would destroy them. They exist if a removal failed, or the file has other names.
+        """
+        links = _find_kept_links(self._directory, status)
+        for root, name in links:
+            os.unlink(root + name)
+        _list_kept_files.cache_clear()
+        return [name for _, name in links]
 
     def may_be_replayed(self) -> bool:
         """Return whether the run has restored a cell that it may have to replay."""
@@ -146,24 +154,26 @@ def has_other_names(status: os.stat_result, run_directories: Iterable[str]) -> b
     """Return whether the regular file with `status` has several hard links outside `run_directories`."""
     if status.st_nlink < 2 or not stat.S_ISREG(status.st_mode):
         return False
-    kept_count = sum(
-        _count_kept_links(directory, get_signature(usage))[status.st_dev, status.st_ino]
-        for directory in set(filter(None, run_directories))
-        if (usage := get_status(f"{directory}/{USAGE_NAME}"))
-    )
+    kept_count = sum(len(_find_kept_links(item, status)) for item in set(filter(None, run_directories)))
     return status.st_nlink - kept_count > 1
 
 
+def _find_kept_links(directory: str, status: os.stat_result) -> list[tuple[str, str]]:
+    """Return the tree and the name of each link to the file with `status` that the run's `directory` has."""
+    usage = get_status(f"{directory}/{USAGE_NAME}")
+    files = _list_kept_files(directory, get_signature(usage)) if usage else {}
+    return files.get((status.st_dev, status.st_ino), [])
+
+
 @functools.lru_cache(maxsize=8)
-def _count_kept_links(directory: str, usage_signature: bytes) -> Counter[tuple[int, int]]:
-    """Count the files by device and inode. `usage_signature` is a cache key that each kept file changes."""
-    return Counter(
-        (status.st_dev, status.st_ino)
-        for root in [f"{directory}/{COPIES_NAME}", *list_linked_trees(directory)]
-        for parent, _, names in os.walk(root)
-        for name in names
-        if (status := get_status(f"{parent}/{name}", follow_symlinks=False))
-    )
+def _list_kept_files(directory: str, usage_signature: bytes) -> dict[tuple[int, int], list[tuple[str, str]]]:
+    """Group the files by device and inode. `usage_signature` is a cache key that each kept file changes."""
+    files: dict[tuple[int, int], list[tuple[str, str]]] = {}
+    for root in [f"{directory}/{COPIES_NAME}", *list_linked_trees(directory)]:
+        for path in (f"{parent}/{name}" for parent, _, names in os.walk(root) for name in names):
+            if status := get_status(path, follow_symlinks=False):
+                files.setdefault((status.st_dev, status.st_ino), []).append((root, path.removeprefix(root)))
+    return files
 
 
 def remove_run_directory(directory: str) -> None:

@@ -19,12 +19,14 @@ from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.permissions import (
     EXACT_MODE,
     FILE_ONLY,
+    HAS_HARD_LINKS,
+    KEEPS_MODE,
     ORIGINAL_MODE_SHIFT,
     REPLACES_ENTRY,
     REPLACES_INPUT,
     infer_creation_mode,
 )
-from recell.tracing.outputs.previous_entries import PreviousEntries
+from recell.tracing.outputs.previous_entries import MAX_CONTENT_SIZE, PreviousEntries
 from recell.tracing.recording.access_log import PreviousEntry, Write
 
 
@@ -50,10 +52,10 @@ class OutputSet:
     permissions of the written files in `file_sizes` and `file_modes`.
     """
 
-    def __init__(self, overlay: Overlay, temporary_prefix: str, previous_entry_directory: str = "") -> None:
-        self._previous_entries = (
-            PreviousEntries(previous_entry_directory) if previous_entry_directory else None
-        )
+    def __init__(
+        self, overlay: Overlay, temporary_prefix: str, previous_entries: PreviousEntries | None
+    ) -> None:
+        self._previous_entries = previous_entries
         self.change_times: dict[str, float] = {}
         self.creation_times: dict[str, float] = {}
         self.on_change: Callable[[str], None] = lambda path: None
@@ -121,10 +123,16 @@ class OutputSet:
             self._untraced_removals.update(paths)
             map_requests(self._previous_entries.capture_entry, paths)
 
-    def get_previous_entries(self) -> dict[str, PreviousEntry]:
-        """Return what the outputs replaced."""
+    def add_update(self, path: str, status: os.stat_result) -> None:
+        """Capture `path`, which is about to be opened for an update. It may only be read, so not if large."""
+        if self._previous_entries and status.st_size <= MAX_CONTENT_SIZE:
+            self._previous_entries.capture_entry(self.resolve_parents(path))
+
+    def get_previous_entries(self, updated_paths: Iterable[str]) -> dict[str, PreviousEntry]:
+        """Return what the outputs and the updates of `updated_paths` replaced."""
         entries = self._previous_entries.entries if self._previous_entries else {}
         paths = entries.keys() & self._outputs.keys() | entries.keys() & self._untraced_removals
+        paths |= entries.keys() & map(self.resolve_parents, updated_paths)
         return {path: entries[path] for path in filter(is_utf8, paths)}
 
     def add_entry(self, path: str, is_new: bool | None = None) -> None:
@@ -237,10 +245,13 @@ class OutputSet:
             if read_link(self._overlay.locate(link)) != os.fsencode(target)
         ]
 
-    def list_writes(self, consumed_paths: Sequence[str] = ()) -> list[Write]:
+    def list_writes(
+        self, consumed_paths: Sequence[str] = (), has_set_attributes: bool = False
+    ) -> list[Write]:
         """Return the changes that lead to the present state, parents first.
 
         The files at the physical `consumed_paths`, which replace inputs, come last and in that order.
+        If the work `has_set_attributes` through a descriptor, any file's mode may be its choice.
         """
         replacements: dict[str, Write | None] = dict.fromkeys(consumed_paths)
         writes, links = [], set[str]()
@@ -271,6 +282,10 @@ class OutputSet:
                 mode = self._get_mode(status, location != physical_path)
                 if physical_path in self._replaced_types:
                     mode |= REPLACES_ENTRY | (status.st_mode & 0o777) << ORIGINAL_MODE_SHIFT
+                elif not (mode & EXACT_MODE or mode == 0o666 or has_set_attributes):
+                    mode |= KEEPS_MODE
+                if self.has_made_hard_links and status.st_nlink > 1:
+                    mode |= HAS_HARD_LINKS
                 self.file_sizes.add(status.st_size)
                 self.file_modes.add(stat.S_IMODE(status.st_mode))
                 self.directories_by_device[status.st_dev] = os.path.dirname(path)

@@ -27,6 +27,10 @@ FILE_ONLY = 1 << 19
 WRITTEN_THROUGH = 1 << 20
 # With REPLACES_ENTRY, the nine bits from this one on are the permissions with which the work left the file.
 ORIGINAL_MODE_SHIFT = 21
+# The work gave this file several names, so an equal one keeps its hard links.
+HAS_HARD_LINKS = 1 << 30
+# The work did not set the permissions, which therefore apply only to a new file.
+KEEPS_MODE = 1 << 31
 
 
 class Permissions(NamedTuple):
@@ -87,7 +91,7 @@ def adjust_mode(path: str, mode: int, status: os.stat_result | None) -> None:
         if present_mode != (default_mode := mode & 0o777 & ~capture_account().umask):
             with contextlib.suppress(OSError):  # The file is another user's, or has no modes.
                 os.chmod(path, default_mode & original_mode)
-    elif status:
+    elif status and not mode & KEEPS_MODE:
         final_mode |= (present_mode & 0o444) >> 2 & mode
         final_mode &= 0o7777 if mode & 0o077 else 0o7700
     if final_mode != present_mode and (status is None or posix.geteuid() in (0, os.stat(path).st_uid)):

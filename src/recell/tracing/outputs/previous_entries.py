@@ -13,7 +13,7 @@ import tempfile
 import threading
 
 from recell.formats.file_locks import open_preserving_locks
-from recell.tracing.files.states import get_status
+from recell.tracing.files.states import TEMPORARY_PREFIX, get_status
 from recell.tracing.recording.access_log import PreviousEntry
 
 MAX_CONTENT_SIZE = 16 * 2**20
@@ -26,11 +26,15 @@ _COPY_BLOCK_SIZE = 2**20
 class PreviousEntries:
     """`entries` has the entries by physical path. One that cannot be examined is omitted.
 
-    `copy_directory` is created for the first content that does not fit in memory.
+    `copy_directory` is created for the first content that does not fit in memory. If that cannot take a copy,
+    the hidden `fallback_directory` in `notebook_directory` does.
     """
 
-    def __init__(self, copy_directory: str) -> None:
+    def __init__(self, copy_directory: str, notebook_directory: str) -> None:
         self._copy_directory = copy_directory
+        self.fallback_directory = os.path.join(
+            notebook_directory, TEMPORARY_PREFIX + os.path.basename(copy_directory)
+        )
         self.entries: dict[str, PreviousEntry] = {}
         self._total_size = self._content_count = 0
         self._lock = threading.Lock()
@@ -50,14 +54,15 @@ class PreviousEntries:
                 with open_preserving_locks(path) as file:
                     entry.content = file.read()
             elif stat.S_ISREG(status.st_mode):
-                entry.copy_path = self._copy_file(path)
+                try:
+                    entry.copy_path = self._copy_file(path, self._copy_directory)
+                except OSError:
+                    entry.copy_path = self._copy_file(path, self.fallback_directory)
 
-    def _copy_file(self, path: str) -> str:
+    def _copy_file(self, path: str, directory: str) -> str:
         """Return the path of a private copy of `path`. Raises OSError."""
-        os.makedirs(self._copy_directory, 0o700, exist_ok=True)
-        descriptor, copy_path = tempfile.mkstemp(
-            f"-{os.path.basename(path)[-48:]}", "previous-", self._copy_directory
-        )
+        os.makedirs(directory, 0o700, exist_ok=True)
+        descriptor, copy_path = tempfile.mkstemp(f"-{os.path.basename(path)[-48:]}", "previous-", directory)
         try:
             with open(descriptor, "wb") as copy, open_preserving_locks(path) as file:
                 shutil.copyfileobj(file, copy, _COPY_BLOCK_SIZE)

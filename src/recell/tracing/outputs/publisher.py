@@ -89,13 +89,17 @@ class Publisher:
         self._files = files
         self._backups = backups
         self._new_directories: set[str] = set()
+        self._shared_files: set[str] = set()  # They need a new inode, whatever their content.
+        self._get_real_path: Callable[[str], str] = functools.cache(os.path.realpath)
         self._callbacks: list[Callable[[], None]] = []
         self._default_permissions: dict[tuple[str, int], Permissions] = {}
         self._large_files: list[tuple[str, os.stat_result, Digest]] = []
 
     def publish_entries(self, entries: dict[str, FileEffect], deleted_trees: set[str]) -> None:
         """Make each path of `entries` what its effect describes, and remove all else in `deleted_trees`."""
-        resolved_entries, replaced_links, hard_links = resolve_destinations(entries, deleted_trees)
+        resolved_entries, replaced_links, hard_links, self._shared_files = resolve_destinations(
+            entries, deleted_trees
+        )
         link_targets, entries = resolved_entries.keys() - entries.keys(), resolved_entries
         if hard_links:  # A rename would leave the old content under the other names.
             unchanged_paths = self._find_equal_files({path: entries[path] for path in hard_links})
@@ -117,7 +121,7 @@ class Publisher:
         equal_paths = set[str]()
         if files and not self._is_fresh:
             equal_paths = self._find_equal_files(
-                {path: files[path] for path in files.keys() - replaced_links}
+                {path: files[path] for path in files.keys() - replaced_links - self._shared_files}
             )
         files = {path: effect for path, effect in files.items() if path not in equal_paths}
         modes = {
@@ -175,9 +179,8 @@ class Publisher:
                     if status:
                         is_read = bool(effects[path].mode & REPLACES_INPUT)
                         input_backups.save_file(path, status, get_publication_change(path, status), is_read)
-                resolve_directory = functools.cache(os.path.realpath)
                 input_backups.add_outputs(
-                    os.path.join(resolve_directory(parent), name)
+                    os.path.join(self._resolve_directory(parent), name)
                     for parent, name in map(os.path.split, replaced)
                 )
             directories = {path.rpartition("/")[0] or "/" for path in replaced}
@@ -230,6 +233,13 @@ class Publisher:
         self._files.record_overwrites(replaced)
         self._files.digests.add_installed_files(self._large_files)
 
+    def _resolve_directory(self, path: str) -> str:
+        """As `realpath`, with no request for the directories that were just created."""
+        if path not in self._new_directories:
+            return self._get_real_path(path)
+        parent, name = os.path.split(path)
+        return os.path.join(self._resolve_directory(parent), name)
+
     def _find_exchanged_files(
         self, paths: list[str], effects: dict[str, FileEffect], replaced: dict[str, os.stat_result | None]
     ) -> list[str]:
@@ -257,7 +267,11 @@ class Publisher:
         paths = {path for path, item in versions if item and item.digest == get_digest(effects[path].content)}
         map_requests(
             lambda path: adjust_mode(path, effects[path].mode, os.stat(path)),
-            [path for path in paths if effects[path].mode & (EXACT_MODE | 0o777 << ORIGINAL_MODE_SHIFT)],
+            [
+                path
+                for path in paths - self._shared_files
+                if effects[path].mode & (EXACT_MODE | 0o777 << ORIGINAL_MODE_SHIFT)
+            ],
         )
         return paths
 
@@ -274,9 +288,12 @@ class Publisher:
             for path in existing
             if existing[path].st_size == get_size(effects[path].content)
         }
-        equal_paths = self._find_equal_files(candidates) if candidates and self._is_fresh else set()
         if not self._is_fresh:
-            self._backups.save_files(list(existing))
+            candidates = {path: candidates[path] for path in self._shared_files.intersection(candidates)}
+        equal_paths = self._find_equal_files(candidates) if candidates else set()
+        if not self._is_fresh:
+            self._backups.save_files([path for path in existing if path not in equal_paths])
+        equal_paths -= self._shared_files
         return {path: existing.get(path) for path in effects if path not in equal_paths}
 
     def _publish_file(
@@ -287,7 +304,7 @@ class Publisher:
         offer: str | None,
         data: Buffer | None,
     ) -> None:
-        if replaced and must_overwrite_in_place(path, replaced):
+        if replaced and path not in self._shared_files and must_overwrite_in_place(path, replaced):
             check_abandoned_files(path, os.O_TRUNC, self._abandoned_files)
             self._write_content(os.open(path, os.O_WRONLY | os.O_TRUNC), path, effect, data)
             adjust_mode(path, effect.mode, replaced)

@@ -137,6 +137,8 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     where a key that ends in "/" stands for the entries of a tree. `creation_times` are those of `new_paths`.
     `link_change_times` has that of the last replacement or removal of each symbolic link, by physical path.
     `foreign_paths` are the physical paths at which it met changes that it had not made (foreign_entries.py).
+    `foreign_reads` has the path, the monotonic time and the digest of each version of those that a cell read.
+    `listed_names` has the monotonic time and the entries of its last listing of each physical directory.
     `rehashed_paths` are inputs whose times may lag their content, so only hashing reveals a write. If there
     are too many, the signatures of the inputs must not be checked before the monotonic `recheck_time`.
     `refusal` says why a call on a file of an abandoned task failed (outputs/orphaned_files.py).
@@ -183,6 +185,8 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     creation_times: dict[str, float] = {}
     link_change_times: dict[str, float] = {}
     foreign_paths: set[str] = set()
+    foreign_reads: list[tuple[str, float, bytes]] = []
+    listed_names: dict[str, tuple[float, set[str]]] = {}
     has_denied_effect: bool = False
     killed_programs: list[tuple[int, int, int]] = []
     failure: str = ""

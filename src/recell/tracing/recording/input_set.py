@@ -35,10 +35,11 @@ from recell.tracing.files.states import (
     hash_file_content,
     hash_listing,
     matches_probe_state,
+    read_link,
     select_listed_names,
 )
 from recell.tracing.files.status import StatusReader
-from recell.tracing.locations.paths import is_covered, make_listing_subject
+from recell.tracing.locations.paths import is_covered, is_utf8, make_listing_subject
 from recell.tracing.outputs.output_set import OutputSet
 from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.recording.access_log import AccessLog, NoteKind
@@ -69,6 +70,7 @@ class InputSet:
         self._inputs: dict[tuple[ObservationKind, str], Observation] = {}
         self._listings: dict[tuple[str, str], Observation] = {}
         self._listed_names: dict[tuple[str, str], set[str]] = {}
+        self._listing_signatures: dict[tuple[str, str], bytes] = {}
         self._opened_directories: set[str] = set()  # One listing takes several system calls.
         self._first_statuses: dict[str, os.stat_result] = {}
         # For each probed path, the only caller that probed it, or else STRICT_CALLER.
@@ -94,6 +96,9 @@ class InputSet:
             state = get_probe_state(self._get_input_status(path))
             if not self.ignore_depth and (state != DIRECTORY or not self._policy.contains_root(path)):
                 self._inputs[key] = Observation(*key, state)
+            # With another target, a dangling link could lead to an output.
+            if state == ABSENT and self._outputs and (target := read_link(self._outputs.locate(path))):
+                self.add_input(ObservationKind.LINK, path, target)
 
     def add_weak_probe(self, path: str, state: bytes) -> None:
         """Add a probe that has `state` if `path` matches that, and was not probed before."""
@@ -149,12 +154,15 @@ class InputSet:
         if self.ignore_depth or ((is_repeated or is_cleared) and not is_new_listing):
             return
         try:
-            if is_cleared or is_repeated:
-                self._check_listing(path, pattern, is_cleared)
-                return
             signature = get_directory_signature(path, self._get_reader())
+            previous_signature = self._listing_signatures.get((path, pattern))
+            self._listing_signatures[path, pattern] = signature
+            if is_cleared or is_repeated:
+                if not signature or signature != previous_signature:
+                    self._check_listing(path, pattern, is_cleared)
+                return
             signature = b"" if self._outputs else signature
-            entries = self._overlay.list_directory(self._outputs.resolve_directory(path))
+            entries = self._list_directory(self._outputs.resolve_directory(path))
         except OSError as error:
             self._log.mark_volatile(f"could not list {path}: {error.strerror}")
             return
@@ -227,11 +235,17 @@ class InputSet:
             log.rehashed_paths, log.recheck_time = set(), time.monotonic() + self._recheck_delay
         self._report_event(WorkEnded(is_volatile=bool(log.volatile_reasons or log.connections)))
 
+    def _list_directory(self, directory: str) -> dict[str, bool]:
+        start_time, entries = time.monotonic(), self._overlay.list_directory(directory)
+        if not self._overlay.directory and is_utf8(directory):
+            self._log.listed_names[directory] = start_time, set(filter(is_utf8, entries))
+        return entries
+
     def _check_listing(self, path: str, pattern: str, is_cleared: bool) -> None:
         """Find the entries of `path` that neither the work's own changes nor its first listing explain."""
         if is_cleared or (path, pattern) in self._listed_names:
             directory = self._outputs.resolve_directory(path)
-            names = select_listed_names(self._overlay.list_directory(directory), pattern, ())
+            names = select_listed_names(self._list_directory(directory), pattern, ())
             if is_cleared:
                 self._outputs.check_entries(directory, names)
                 return

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import re
+import resource
 import stat
 import time
 from collections.abc import Sequence
@@ -15,6 +16,7 @@ from recell.formats.cached_property import cached_property
 from recell.formats.trace import EffectKind, Observation, ObservationKind
 from recell.formats.volatility import VolatileKind
 from recell.tracing.environment.programs import find_program
+from recell.tracing.files.signatures import read_entry_version
 from recell.tracing.files.states import (
     ABSENT,
     ABSENT_OR_DIRECTORY,
@@ -23,6 +25,7 @@ from recell.tracing.files.states import (
     get_metadata_state,
     get_signature,
     get_status,
+    hash_file_content,
     read_link,
 )
 from recell.tracing.locations.paths import MODULE_SEARCH_PATTERNS, is_covered, is_utf8
@@ -41,6 +44,7 @@ from recell.tracing.outputs.kept_files import Change, has_other_names
 from recell.tracing.outputs.output_set import OutputSet
 from recell.tracing.outputs.overlay import Overlay
 from recell.tracing.outputs.permissions import REPLACES_ENTRY, WRITTEN_THROUGH
+from recell.tracing.outputs.previous_entries import PreviousEntries
 from recell.tracing.outputs.staging_area import StagingArea
 from recell.tracing.outputs.update_gate import (
     UpdatedFile,
@@ -104,11 +108,10 @@ class Recorder:
         self._area = StagingArea(staging_directory, policy.staging_directory)
         self._account = policy.account if staging_directory else None
         self.overlay = self.overlay_class(self._area, self._account, self._authorize_materialization)
-        self.outputs = OutputSet(
-            self.overlay,
-            policy.temporary_prefix,
-            "" if staging_directory else policy.previous_entry_directory,
-        )
+        previous_entries = None
+        if policy.previous_entry_directory and not staging_directory:
+            previous_entries = PreviousEntries(policy.previous_entry_directory, policy.notebook_prefix)
+        self.outputs = OutputSet(self.overlay, policy.temporary_prefix, previous_entries)
         self.log = AccessLog()
         self.paths = PathNormalizer(policy, self.outputs, self.log, self.record_link_read)
         self.inputs = InputSet(policy, self.overlay, self.outputs, self.log)
@@ -126,6 +129,7 @@ class Recorder:
         # The outputs whose first change would have followed a symbolic link.
         self._written_through_paths: set[str] = set()
         self._materialized_directories: list[str] = []
+        self._foreign_signatures: dict[str, bytes] = {}
         self._own_sockets: set[str] = set()
         self._import_depth = 0
         self._space = DestinationSpace()
@@ -216,7 +220,9 @@ class Recorder:
         if self._import_depth > 0:
             self.log.import_inputs.add(path)
         if self.outputs.is_determined(path) and self._close_watch:
-            self._close_watch.add_read(self.outputs.resolve_parents(path))
+            self._close_watch.add_read(physical_path := self.outputs.resolve_parents(path))
+            if physical_path in self.outputs.foreign_entries.paths and os.path.isfile(physical_path):
+                self._hash_foreign_file(physical_path)
         if not self.inputs.has_read(path):
             self.log.probe_times.setdefault(path, time.monotonic())
 
@@ -299,6 +305,7 @@ class Recorder:
                 self.request_permission(request)
             if status and path not in self.log.versions_before_update and not self.is_created_in_place(path):
                 self.back_up_input(path, status, Change.APPEND if flags & os.O_APPEND else Change.UPDATE)
+                self.outputs.add_update(path, status)
                 self.log.versions_before_update[path] = (
                     get_signature(status),
                     b"" if self.overlay.directory else hash_before_update(path, status),
@@ -407,7 +414,7 @@ class Recorder:
                 self.outputs.add_entry(destination + suffix)
             for suffix, target in links.items():
                 self.outputs.foreign_entries.add_link(
-                    self.outputs.resolve_parents(destination) + suffix, target
+                    self.outputs.resolve_parents(destination) + suffix, target, physical_source + suffix
                 )
             for backups in self._input_backups if self._writes_in_place() else ():
                 suffixes = [suffix for suffix, is_directory in tree.items() if not is_directory]
@@ -536,14 +543,21 @@ class Recorder:
             if (write.kind in (EffectKind.DELETE, EffectKind.SYMLINK) or write.mode & REPLACES_ENTRY)
             and write.path in self._written_through_paths
             else write
-            for write in self.outputs.list_writes(self.list_consumed_paths())
+            for write in self.outputs.list_writes(self.list_consumed_paths(), self.inputs.has_set_attributes)
         ]
         own_paths = map(self.outputs.resolve_parents, self.signatures_before_update)
         log.foreign_paths = self.outputs.foreign_entries.paths.difference(own_paths)
         if self.gate and log.foreign_paths:  # Only the client knows what a cell's tasks have changed.
-            log.mark_volatile(describe_foreign_entry(min(log.foreign_paths)), VolatileKind.EXTERNAL_ACCESS)
+            log.mark_volatile(describe_foreign_entry(min(log.foreign_paths)), VolatileKind.CONCURRENT_CHANGE)
+        if resource.getrlimit(resource.RLIMIT_FSIZE)[0] in self.outputs.file_sizes:
+            log.mark_volatile(
+                "wrote a file up to the limit on file sizes (ulimit -f)", VolatileKind.EXTERNAL_ACCESS
+            )
         for link in self.outputs.list_retargeted_links() if log.writes else ():
-            log.mark_volatile(f"followed the link {link!a}, which another process then changed")
+            log.mark_volatile(
+                f"followed the link {link!a}, which another process then changed",
+                VolatileKind.CONCURRENT_CHANGE,
+            )
         for path, status in self.outputs.list_hard_links().items():
             state = get_metadata_state(status, LINKED_INODE_FIELD)
             self.inputs.add_input(ObservationKind.METADATA, path, state)
@@ -597,6 +611,13 @@ class Recorder:
         depth, self.inputs.ignore_depth = self.inputs.ignore_depth, 0
         self.paths.add_followed_links(path, physical_path)
         self.inputs.ignore_depth = depth
+
+    def _hash_foreign_file(self, path: str) -> None:
+        """The cell reads the physical `path`, which is no input. The client compares it with its tasks'."""
+        signature = read_entry_version(path)
+        if self._foreign_signatures.get(path) != signature:
+            self._foreign_signatures[path] = signature
+            self.log.foreign_reads.append((path, time.monotonic(), hash_file_content(path)))
 
     def _log_input(self, observation: Observation) -> None:
         for backups in self._input_backups:
@@ -685,7 +706,7 @@ class Recorder:
         log.link_change_times = {
             path: when for path, when in self.outputs.link_change_times.items() if is_utf8(path)
         }
-        log.previous_entries = self.outputs.get_previous_entries()
+        log.previous_entries = self.outputs.get_previous_entries(log.modified_in_place)
         if close_watch := vars(self).get("_close_watch"):
             log.overwritten_paths, log.closed_versions = close_watch.close()
             if close_watch.failure:

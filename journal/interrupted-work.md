@@ -10,14 +10,20 @@ a status of 130. A model that stops cleanly on SIGTERM, or a task with `except E
 | Option | Result |
 | --- | --- |
 | A pidfd's exit status, as before on Linux 6.15 and later | It shows no handled signal, and nothing for an orphan that nobody has reaped. |
-| Add `/proc/ID/stat` for zombies | Not built. It closes the second gap only. |
-| **Attach ptrace to each program, as on older kernels** | Chosen. A tracer gets each signal and each exit, before the parent. The pidfd code is deleted. |
+| Attach ptrace to each program, as on older kernels | Built (fd5a5179) and reverted. It sees each signal and each exit, but see below. |
+| **The pidfd, and `/proc/ID/stat` for a zombie. Signals count where ptrace is attached anyway** | Chosen. |
 
-An earlier measurement gave 1.60 to 1.85 ms for `/bin/true` with a pidfd and 1.60 to 1.99 ms with ptrace (bugs/shell-hides-killed-program.md); I did not repeat it.
-The cost is that `gdb` and `strace` cannot attach to a cell's programs on any kernel now. A program that gets SIGTERM from another of the work's programs, as from `timeout`, also makes the work volatile if it handles the signal.
-The sender's id would tell these apart, but `timeout 60 model` is exactly a truncated result. SIGUSR1 and SIGUSR2 do not count, because programs use them among themselves.
+I took the only cost of ptrace to be that debuggers cannot attach. The independent test of that change found two wrong answers in 25 minutes. Linux discards an ignored signal only if its receiver is
+untraced. In a traced program, SIGCHLD or a terminal's SIGWINCH ends a blocked `write` early, and `python -u export.py | consumer` passed on 65,537 of 1,000,001 bytes. LeakSanitizer also fails under ptrace.
+A third find was my own check: it counted the SIGHUP that `nohup` ignores. It now requires a handler.
 
-Not seen: a signal that a program takes with `sigwait` or `signalfd`, or on another thread than its first. For a signal to a whole job, the next rule covers those.
+So each kind of kernel has one open gap, with an expected failure:
+
+- From Linux 6.15 on, a signal that only a program receives and handles is missed. Ctrl-C and a signal to the whole job are covered by the rules below.
+- Before 6.15, and under the ptrace transport, the short write is as old as that transport. Untried: at the stop for an ignored signal, read the registers, and make the work volatile if a call was cut short.
+
+Under ptrace, a program that handles SIGTERM from another of the work's programs, as from `timeout`, makes the work volatile. The sender's id would tell these apart, but `timeout 60 model` is exactly a truncated result.
+SIGUSR1 and SIGUSR2 do not count, because programs use them among themselves. A signal that a program takes with `sigwait` or `signalfd`, or on another thread than its first, is not seen.
 
 ## Signals to a task's job
 

@@ -6,6 +6,6 @@
 
 **Cause.** A pidfd has a status only after the process is reaped. A zombie counted as neither running nor killed.
 
-**Fix.** ptrace watches programs on every kernel ([design](../interrupted-work.md)). The end of the work waits up to 2 s for the status of a program that is exiting, and counts it as running after that.
+**Fix.** A zombie's status is read from /proc ([design](../interrupted-work.md)). The end of the work waits up to 2 s for the status of a program that is exiting, and counts it as running after that.
 
 **Test.** `killed_background_program_is_saved.py`.

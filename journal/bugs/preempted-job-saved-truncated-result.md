@@ -6,6 +6,6 @@
 
 **Cause.** The attempt was discarded only if it failed, or if a program died.
 
-**Fix.** A handled terminating signal counts like a death, and any attempt with a child or its own handler is repeated ([design](../interrupted-work.md)).
+**Fix.** Any attempt with a child or its own handler is repeated ([design](../interrupted-work.md)).
 
 **Tests.** `preempted_job_saves_truncated_result.py`, three new cases of `terminated_job_fails_task_with_subprocess.py`, and the `stops_early` tests of `test_hidden_faults.py`.

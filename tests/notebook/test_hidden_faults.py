@@ -4,13 +4,19 @@ A fault occurs while the file "fault" exists. Its directory is ignored, so it is
 """
 
 import contextlib
+import platform
+import subprocess
+import sys
 
 import pytest
 
 from recell.tracing.hooks.caught_errors import memory_errors
 from tests.fuzzing.campaign import create_project
 from tests.notebook.test_jupyter_kernel import open_kernel, run_cells
+from tests.support.cluster import RECELL_COMMAND, LocalCluster
+from tests.support.kernel_restrictions import get_command_prefix
 from tests.support.kernels import start_kernel
+from tests.support.scenarios.collection import describe_unmet_requirement
 from tests.support.serialization import install_library
 
 IMPORTS = "import asyncio, contextlib, multiprocessing, os, recell, signal, subprocess, sys, time"
@@ -83,10 +89,21 @@ def test_task_whose_program_was_killed_executes_again(project, launch):
     )
 
 
-@pytest.fixture(params=["seccomp", "ptrace"])
-def exit_observer(request, project):
-    """With notifications, ptrace is attached only for a program's signals and its exit."""
-    project.environment["RECELL_TRACER"] = request.param
+@pytest.fixture(params=["pidfd", "ptrace", "linux-6.1"])
+def exit_observer(request, project, monkeypatch):
+    """Each way in which the supervisor learns of an exit. The last has notifications, but no pidfd status."""
+    if request.param == "ptrace":
+        project.environment["RECELL_TRACER"] = "ptrace"
+    elif request.param == "linux-6.1":
+        if platform.machine() != "x86_64":
+            pytest.skip("the restrictions are filters for x86-64")
+        run_python, (_, *prefix) = project.run_python, get_command_prefix(request.param)
+        monkeypatch.setattr(
+            project,
+            "run_python",
+            lambda *arguments, **options: run_python(*prefix, sys.executable, "-P", *arguments, **options),
+        )
+    return request.param
 
 
 @pytest.mark.parametrize("command", ["sh model.sh; true", "sh model.sh | cat"])
@@ -94,14 +111,27 @@ def test_killed_program_whose_status_the_shell_discards(project, command, exit_o
     check_killed_program(project, f"os.system({command!r})")
 
 
-def test_task_whose_shell_discards_the_status_executes_again(project):
+@pytest.mark.parametrize("restriction", ["none", "linux-6.1"])
+def test_task_whose_shell_discards_the_status_executes_again(project, restriction, tmp_path):
     del project.environment["PYTHONPATH"]
-    task = "recell.task(lambda: [COUNT('task'), os.system('sh model.sh; true')][0])"
-    check_killed_program(project, f"{task}.submit().result()")
+    with contextlib.ExitStack() as stack:
+        if restriction != "none":
+            stack.callback((cluster := LocalCluster(tmp_path / "cluster")).destroy)
+            options = ["cluster", "up", "--dir", cluster.path, "--stores", "1", "--workers", "1"]
+            subprocess.run([*get_command_prefix(restriction), *RECELL_COMMAND, *options], check=True)
+            project.environment["RECELL_CLUSTER"] = str(cluster.cluster_file)
+        task = "recell.task(lambda: [COUNT('task'), os.system('sh model.sh; true')][0])"
+        check_killed_program(project, f"{task}.submit().result()")
 
 
 @pytest.mark.parametrize("name", ["TERM", "HUP", "XCPU"])
-def test_program_that_stops_early_on_a_signal_and_succeeds_executes_again(project, name, exit_observer):
+def test_program_that_stops_early_on_a_signal_and_succeeds_executes_again(
+    project, name, exit_observer, request
+):
+    if exit_observer == "pidfd" and not describe_unmet_requirement("pidfd"):
+        request.applymarker(
+            pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pidfd shows no signal")
+        )
     source = (project.directory / "model.sh").read_text().replace("kill -9", f"kill -{name}")
     project.write_file("model.sh", f"trap 'exit 0' {name}; {source}")
     check_killed_program(project, "subprocess.run(['sh', 'model.sh'], check=True)", f"SIG{name}")

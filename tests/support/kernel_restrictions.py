@@ -10,6 +10,7 @@ import struct
 import sys
 
 LOAD, JUMP_EQUAL, JUMP_AT_LEAST, JUMP_SET, RETURN = 0x20, 0x15, 0x35, 0x45, 0x06
+IOCTL, PIDFD_GET_INFO = 16, 0xC040FF0B
 PTRACE, UNSHARE, PROCESS_VM_READV, PROCESS_VM_WRITEV, KCMP, SECCOMP = 101, 272, 310, 311, 312, 317
 PIDFD_SEND_SIGNAL, PIDFD_GETFD, PROCESS_MRELEASE = 424, 438, 448
 FLAG_NEW_LISTENER, FLAG_WAIT_KILLABLE_RECV = 1 << 3, 1 << 5
@@ -26,12 +27,18 @@ def reject_seccomp_flags(flags):
     return [*condition, (RETURN, 0, 0, 0x50000 | errno.EINVAL)]
 
 
+def reject_ioctl(request):
+    condition = [(LOAD, 0, 0, 0), (JUMP_EQUAL, 0, 3, IOCTL), (LOAD, 0, 0, 24), (JUMP_EQUAL, 0, 1, request)]
+    return [*condition, (RETURN, 0, 0, 0x50000 | errno.ENOTTY)]
+
+
 RESTRICTIONS = {
     "none": [],
     "linux-4.18": reject_seccomp_flags(FLAG_NEW_LISTENER | FLAG_WAIT_KILLABLE_RECV)
     + reject_calls(errno.ENOSYS, PIDFD_SEND_SIGNAL, comparison=JUMP_AT_LEAST),
     "linux-5.14": reject_seccomp_flags(FLAG_WAIT_KILLABLE_RECV)
     + reject_calls(errno.ENOSYS, PROCESS_MRELEASE, comparison=JUMP_AT_LEAST),
+    "linux-6.1": reject_ioctl(PIDFD_GET_INFO),
     "docker": reject_calls(errno.EPERM, PIDFD_GETFD, PROCESS_VM_READV, PROCESS_VM_WRITEV, KCMP, UNSHARE),
     # A container manager that emulates system calls holds the one listener that a process can have.
     "other-listener": [],

@@ -330,8 +330,10 @@ class SyscallHandler:
 
         def record_status(status: int) -> None:
             if os.WIFSTOPPED(status):
-                if os.WSTOPSIG(status) in TERMINATING_SIGNALS:
-                    killed_programs.append((process_id, group_id, os.WSTOPSIG(status)))
+                if (number := os.WSTOPSIG(status)) in TERMINATING_SIGNALS and _has_handler(
+                    process_id, number
+                ):
+                    killed_programs.append((process_id, group_id, number))
                 return
             if os.WIFSIGNALED(status):
                 killed_programs.append((process_id, group_id, os.WTERMSIG(status)))
@@ -624,6 +626,14 @@ class SyscallHandler:
 
 def _is_running(thread_id: int) -> bool:
     return os.path.exists(f"/proc/{thread_id}/exe")
+
+
+def _has_handler(process_id: int, signal_number: int) -> bool:
+    """A tracer also gets the signals that a process ignores. One that was killed meanwhile has no handler."""
+    try:
+        return bool(int(read_process_fields(process_id, "status")["SigCgt"], 16) >> (signal_number - 1) & 1)
+    except (FileNotFoundError, ProcessLookupError):
+        return False
 
 
 def _may_free_space(call: Call) -> bool:

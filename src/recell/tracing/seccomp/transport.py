@@ -23,7 +23,7 @@ class Transport(Protocol):
         """Move `descriptor`, opened with `flags`, into the calling process, and return its number there."""
 
     def watch_exit(self, process_id: int, callback: Callable[[int], None]) -> None:
-        """Pass `callback` a wait status at each signal to `process_id` and at its exit, or raise OSError."""
+        """Pass `callback` the exit status of `process_id`, and under ptrace its signals, or raise."""
 
     def collect_exits(self) -> None:
         """Call the callbacks of all watched processes that have exited."""

@@ -9,8 +9,6 @@ from recell.formats.content import NO_CONTENT
 from recell.formats.digest import Buffer
 from recell.formats.errors import SerializationError
 from recell.formats.merkle import ContentTree, build_tree
-from recell.formats.module_names import get_package
-from recell.notebook.libraries.names import is_trusted
 from recell.notebook.records import Group, get_owner_module
 from recell.notebook.state import Binding
 from recell.notebook.variables.borrowed_memory import link_borrowing_values, link_exposed_indexes
@@ -22,7 +20,7 @@ from recell.notebook.variables.live_variables import (
     is_tracked_name,
     list_rebound_names,
 )
-from recell.notebook.variables.native_references import find_natively_held
+from recell.notebook.variables.opaque_holders import link_opaque_holders
 from recell.notebook.variables.parts import hash_variable_parts
 from recell.notebook.variables.value_description import (
     ValueDescription,
@@ -134,8 +132,8 @@ def capture_variables(
             digest, _ = initial_resources.get(name, (b"", None))
             if name == OPEN_FIGURES or digest == hash_with_resources(value, namespace):
                 del descriptions[name]
-    _link_native_holders(descriptions, [previous, present, external_values, variables])
-    for name in link_borrowing_values(descriptions, present):
+    borrowing_names = link_opaque_holders(descriptions, [previous, present, external_values, variables])
+    for name in borrowing_names | link_borrowing_values(descriptions, present):
         _require_replay(descriptions[name], _BORROWS_MEMORY)
     link_exposed_indexes(descriptions.values())
     if held_objects is not None:
@@ -189,24 +187,6 @@ def capture_variables(
         groups = [(binding.group, state.list_members(binding)) for binding in changes.mutated_bindings]
         changes.earlier_groups = sorted(groups, key=lambda item: item[1])
     return changes
-
-
-def _link_native_holders(descriptions: dict[str, ValueDescription], roots: list[object]) -> None:
-    """Let the unserializable values of untrusted libraries share the objects that native code holds."""
-    holders = [
-        item
-        for item in descriptions.values()
-        if item.variable.error and not all(is_trusted(get_package(name)) for name in item.variable.modules)
-    ]
-    objects = {
-        key: value
-        for item in (descriptions.values() if holders else ())
-        if not (item.variable.error or item.variable.is_definition)
-        for key, value in item.objects.items()
-    }
-    held_objects = find_natively_held(objects, [descriptions, roots]) if objects else {}
-    for holder in holders:
-        holder.objects |= held_objects
 
 
 def _link_held_values(

@@ -4,6 +4,7 @@ import builtins
 import datetime
 import functools
 import gc
+import inspect
 import itertools
 import os
 import pathlib
@@ -14,6 +15,7 @@ from typing import Any
 
 import msgspec
 
+from recell.fingerprint.classes import IMMUTABLE_TYPE_FLAG
 from recell.fingerprint.code_analysis import list_global_names
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
@@ -28,6 +30,7 @@ from recell.libraries.core import is_core
 from recell.notebook.records import Variable
 from recell.notebook.variables.group_values import serialize_group
 from recell.notebook.variables.shared_indexes import can_hold_indexes
+from recell.tracing.library_state.owners import get_class_bases, get_class_module
 
 MAX_PREVIEW_LENGTH = 60
 
@@ -35,6 +38,13 @@ _MAX_PREVIEWED_SIZE = 400
 _SCALAR_TYPES = (bool, int, float, complex, str, bytes, type(None), range)
 _PREVIEWED_TYPES = (*_SCALAR_TYPES, datetime.date, datetime.datetime, datetime.timedelta, pathlib.PosixPath)
 _IMMUTABLE_TYPES = (*_SCALAR_TYPES, tuple, frozenset, types.CodeType, types.BuiltinFunctionType)
+_SLOT_TYPES = (
+    types.ClassMethodDescriptorType,
+    types.GetSetDescriptorType,
+    types.MemberDescriptorType,
+    types.MethodDescriptorType,
+    types.WrapperDescriptorType,
+)
 _ENGINE_PACKAGES = ("recell", "IPython", "ipykernel", "logging")
 
 
@@ -212,7 +222,7 @@ def describe_unserializable(value: object, error: str) -> ValueDescription:
 
 
 def search_references(
-    value: object, code_objects: list[types.CodeType] | None = None
+    value: Any, code_objects: list[types.CodeType] | None = None
 ) -> tuple[dict[int, object], set[str], set[str]]:
     """Return the mutable objects, by id, the globals and the non-core modules that `value` references.
 
@@ -223,13 +233,26 @@ def search_references(
     visited: dict[int, object] = {}
     global_names: set[str] = set()
     level: list[Any] = [value]
+    if issubclass(type(value), type) and get_class_module(value) == "__main__":
+        level += [*_list_class_members(value), *get_class_bases(value)]
+    visited_class_ids: set[int] = set()
     array_type: Any = getattr(sys.modules.get("numpy"), "ndarray", ())
     while level:
-        classes = set(filter(_is_searched_type, set(map(type, level))))
+        classes = set(filter(_is_searched_type, level_types := set(map(type, level))))
+        metaclasses = {cls for cls in level_types if issubclass(cls, type)}
+        held_classes = [item for item in level if type(item) in metaclasses] if metaclasses else []
         items = itertools.compress(level, map(classes.__contains__, map(type, level)))
         unvisited = {id(item): item for item in items if id(item) not in visited and not is_namespace(item)}
         visited |= unvisited
         level = []
+        for base in itertools.chain.from_iterable(map(get_class_bases, [*classes, *held_classes])):
+            if id(base) not in visited_class_ids:
+                visited_class_ids.add(id(base))
+                if get_class_module(base) == "__main__" and "<" not in base.__qualname__:
+                    global_names.add(base.__qualname__.partition(".")[0])
+                    level += _list_class_data(base)
+                elif _is_anonymous_class(base):
+                    level += _list_class_members(base)
         for item in unvisited.values():
             cls = type(item)
             modules.add(item.__module__ if cls is types.FunctionType else cls.__module__)
@@ -259,6 +282,33 @@ def _is_searched_type(cls: type) -> bool:
     if cls in _SCALAR_TYPES or issubclass(cls, type | types.ModuleType):
         return False
     return get_package(cls.__module__) not in _ENGINE_PACKAGES
+
+
+def _is_anonymous_class(cls: Any) -> bool:
+    """Return whether `cls` can hold data, and no module has it, as for the quantities of a pint registry."""
+    if cls.__flags__ & IMMUTABLE_TYPE_FLAG:
+        return False
+    owner = module = sys.modules.get(get_class_module(cls))
+    for name in cls.__qualname__.split("."):
+        owner = inspect.getattr_static(owner, name, None)
+    return owner is not cls and id(cls) not in map(id, list(getattr(module, "__dict__", {}).values()))
+
+
+def _list_class_members(cls: Any) -> list[object]:
+    return [
+        member
+        for name, member in list(vars(cls).items())
+        if not issubclass(type(member), _SLOT_TYPES) and name != "_abc_impl"
+    ]
+
+
+def _list_class_data(cls: Any) -> list[object]:
+    """Leave out the methods and Python's own attributes, which would group all holders of `cls`."""
+    return [
+        member
+        for name, member in list(vars(cls).items())
+        if not (name.endswith("__") or name == "_abc_impl" or hasattr(type(member), "__get__"))
+    ]
 
 
 def is_namespace(item: Any) -> bool:

@@ -76,6 +76,14 @@ def list_assigned_caches(packages: Set[str]) -> list[Setting]:
     return [(*key, value, None) for key, value in sorted(settings.items(), key=lambda item: repr(item[0]))]
 
 
+def list_mutated_containers(names: Set[str]) -> list[object]:
+    """Return the containers with one of the attribute `names` in which user code stores, at any depth."""
+    if not (names := names & user_names.mutated):
+        return []
+    aliases, paths = _resolve_aliases(), (path for path in user_names.paths if path[-1] in names)
+    return [item.value for path in paths for item in _iterate_attributes(path, aliases)]
+
+
 def _list_mutated_paths() -> set[_Path]:
     """Return the paths of user code whose items it may store."""
     roots = user_names.mutated_roots

@@ -22,7 +22,8 @@ from recell.fingerprint.task_patches import (
 )
 from recell.formats.module_names import get_package
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
-from recell.tracing.library_state.assigned_caches import list_assigned_caches
+from recell.tracing.library_state.assigned_caches import list_assigned_caches, list_mutated_containers
+from recell.tracing.library_state.audited_selection import is_table
 from recell.tracing.library_state.containers import (
     ARRAY,
     ATTRIBUTES_KEY,
@@ -82,8 +83,29 @@ class Assignments:
         }
         for module_name in sorted(list_owners):
             settings += self._list_flagged_changes(module_name, self._old_values | pending, settings)
+        sent_keys = {setting[:2] for setting in settings}
+        rows = self._list_table_rows((packages | dependencies) - _PROCESS_PACKAGES)
+        settings += [setting for setting in rows if setting[:2] not in sent_keys]
         # The entries of one dictionary keep their order.
         return sorted(settings, key=lambda setting: (setting[0], repr(setting[1][:-1])))
+
+    def _list_table_rows(self, packages: Set[str]) -> list[Setting]:
+        """Return the mutable rows of the tables that user code stores in. The watch skips those."""
+        containers = list_mutated_containers(self._watch.parts.keys())
+        settings: list[Setting] = []
+        for node in filter(None, map(self._watch.nodes.get, set(map(id, containers)))):
+            if not (node.package in packages and is_audited(node.package) and is_table(node)):
+                continue
+            if not _is_shared_with_tasks(path := list_path(node), (NAMESPACE, FIELDS)):
+                continue
+            items = node.value.items() if type(node.value) is dict else [(ALL_ITEMS, node.value)]
+            settings += [
+                (path[0].key, (*(item.key for item in path[1:]), key), row, None)
+                for key, row in items
+                if _is_assignable(node, key)
+                and any(type(item) in (dict, list, set) for item in (row if key is ALL_ITEMS else [row]))
+            ]
+        return sorted(settings, key=lambda setting: repr(setting[:2]))
 
     def _list_flagged_changes(
         self, module_name: str, changes: dict[Node, Items], settings: list[Setting]

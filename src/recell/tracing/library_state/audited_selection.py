@@ -70,20 +70,20 @@ def iterate_audited_children(
             yield item
         if item[2] is not NAMESPACE and type(item[4]) is str:
             node = known_objects.get(item[0])
-            if _is_table(node) if node else type(item[1]) is not tuple and not item[4].endswith("__"):
+            if is_table(node) if node else type(item[1]) is not tuple and not item[4].endswith("__"):
                 parts.setdefault(item[4], {})[item[0]] = part = item[3].package, item[1]
                 if not node and (item[2] is containers.MAPPING or item[2] is containers.FUNCTION_CACHE):
                     caches[item[0]] = part
 
 
-def _is_table(node: Node) -> bool:
+def is_table(node: Node) -> bool:
     """Return whether `node` is a container that is too large for its rows to be watched."""
     return node.accessor is not NAMESPACE and len(node.items) > _MAX_SEARCHED_ITEM_COUNT
 
 
 def _is_searched(node: Node) -> bool:
     if node.accessor is not NAMESPACE:
-        return node.parent is not None and not _is_table(node)
+        return node.parent is not None and not is_table(node)
     return node.parent is not None or _find_watching_package(node.key) is not None
 
 

@@ -46,7 +46,13 @@ REFILL_DEFECTS = {
     "empty disks trusted": (planner._EpochPlanner, "_remove_lost_disks", lambda self, nodes: nodes),
 }
 # Tried first. Each also runs without the defect below. A change in timing can move a detection elsewhere.
-DETECTING_SEEDS = {"no epoch check on reads": 23, "empty disks trusted": 6, "overflow forgotten": 3}
+DETECTING_SEEDS = {
+    "no epoch check on reads": 23,
+    "empty disks trusted": 6,
+    "overflow forgotten": 7,
+    "logs used for a lost disk": 9,
+    "log trimmed before the commit": 18,
+}
 
 
 @pytest.mark.parametrize("seed", range(24))

@@ -10,3 +10,5 @@
 any Python loop sees them. It also enters arrays of objects, which the garbage collector does not; that gap was the same mistake at size 1.
 
 **Tests.** `large_unsaved_object_hides_shared_variable.py` and `test_unsaved_references.py`. My first wide case passed without the fix, because a list reports its items in reverse; the variable is now in the middle.
+
+**Cost.** The independent test of this fix found that `print(_)` took 2.4 s instead of 0.02 s beside a frame with a million dates. Dates and times are now dropped by type, like scalars. Other objects in arrays are still visited one by one.

@@ -163,7 +163,7 @@ class _CapturedStream(io.TextIOBase):
         elif text:
             with self._lock:
                 self.flush()
-                self._shell.record_message("stream", {"name": self.name, "text": text})
+                self._shell.record_message("stream", {"name": self.name, "text": str.__str__(text)})
         return len(text)
 
     def flush(self) -> None:

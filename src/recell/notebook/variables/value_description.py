@@ -36,6 +36,7 @@ MAX_PREVIEW_LENGTH = 60
 
 _MAX_PREVIEWED_SIZE = 400
 _SCALAR_TYPES = (bool, int, float, complex, str, bytes, type(None), range)
+_LEAF_TYPES = (*_SCALAR_TYPES, datetime.date, datetime.datetime, datetime.time, datetime.timedelta)
 _PREVIEWED_TYPES = (*_SCALAR_TYPES, datetime.date, datetime.datetime, datetime.timedelta, pathlib.PosixPath)
 _IMMUTABLE_TYPES = (*_SCALAR_TYPES, tuple, frozenset, types.CodeType, types.BuiltinFunctionType)
 _SLOT_TYPES = (
@@ -279,7 +280,7 @@ def search_references(
 
 
 def _is_searched_type(cls: type) -> bool:
-    if cls in _SCALAR_TYPES or issubclass(cls, type | types.ModuleType):
+    if cls in _LEAF_TYPES or issubclass(cls, type | types.ModuleType):
         return False
     return get_package(cls.__module__) not in _ENGINE_PACKAGES
 

@@ -112,9 +112,12 @@ def describe_handled_signal(number: int) -> VolatileReason:
 
 def record_killed_programs(log: AccessLog) -> None:
     """Record the faults that only the supervisor saw, because a shell received the exit status."""
-    for process_id, group_id, number in log.killed_programs:
-        was_sent = any(number in _sent_signals.get(receiver, ()) for receiver in (process_id, group_id))
-        if number in _FAULT_SIGNALS and not was_sent:
+    sent_numbers = set[int]()
+    for process_id, group_id, number, is_handled in log.killed_programs:
+        if any(number in _sent_signals.get(receiver, ()) for receiver in (process_id, group_id)):
+            sent_numbers.add(number)
+        # A launcher forwards to its server the signal by which the work stops it.
+        elif number in _FAULT_SIGNALS and not (is_handled and number in sent_numbers):
             fault_reasons.append(VolatileReason(_FAULT_SIGNALS[number], VolatileKind.KILLED_PROGRAM))
             log.mark_volatile(_FAULT_SIGNALS[number], VolatileKind.KILLED_PROGRAM)
 

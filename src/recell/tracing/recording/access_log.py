@@ -143,7 +143,8 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     are too many, the signatures of the inputs must not be checked before the monotonic `recheck_time`.
     `refusal` says why a call on a file of an abandoned task failed (outputs/orphaned_files.py).
     `has_denied_effect` says that a speculative task attempted one.
-    `killed_programs` has the process id, process group id and number of each signal that may have ended one.
+    `killed_programs` has the process id, process group id and number of each signal that may have ended one,
+    and whether the program handled it.
     `failure` is the error that prevented completing the log.
     """
 
@@ -188,7 +189,7 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     foreign_reads: list[tuple[str, float, bytes]] = []
     listed_names: dict[str, tuple[float, set[str]]] = {}
     has_denied_effect: bool = False
-    killed_programs: list[tuple[int, int, int]] = []
+    killed_programs: list[tuple[int, int, int, bool]] = []
     failure: str = ""
 
     def mark_volatile(self, subject: str, kind: VolatileKind = VolatileKind.OTHER) -> None:

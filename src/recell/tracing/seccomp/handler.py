@@ -333,10 +333,10 @@ class SyscallHandler:
                 if (number := os.WSTOPSIG(status)) in TERMINATING_SIGNALS and _has_handler(
                     process_id, number
                 ):
-                    killed_programs.append((process_id, group_id, number))
+                    killed_programs.append((process_id, group_id, number, True))
                 return
             if os.WIFSIGNALED(status):
-                killed_programs.append((process_id, group_id, os.WTERMSIG(status)))
+                killed_programs.append((process_id, group_id, os.WTERMSIG(status), False))
             # An unrelated process may get the id.
             self._programs.pop(process_id, None)
             self._command_callers.pop(process_id, None)

@@ -18,3 +18,13 @@ would contradict the ancestor. With no summary, a partner without inputs would l
 **Test.** `tests/dask_integration/regressions/from_cell_serves_stale_blocks.py`.
 
 **Cost.** A bound array that a later cell passes to a task is pickled with its loaded layers, as one from `load_checkpoint` is.
+
+## Found by the independent test of this fix
+
+**A regression.** An unedited later cell, such as `shifted = smoothed + 1`, is restored from the plain run, whose manifest marks nothing. Its array read the present
+store while `smoothed` gave the old blocks. Now a segment of such a cell is bound if a continued variable that the cell read has it too
+(`notebook/variables/continued_values.py`). Executing those cells instead was rejected: at a partner they may need absent inputs. Test: `from_cell_unbinds_array_of_restored_cell.py`.
+
+**Open.** If a later cell builds the very expression of a continued array, both have the same Dask names, and a graph with both keeps one
+(`from_cell_gives_new_array_old_blocks.py`). Dask merges the layers before recell sees them. Neither of two fixes was built. Renaming the continued layers, as
+`load_checkpoint` does, would put the new names into the saved layers of every derived variable. Salting Dask's tokens changes the seeds of `set_index` and what `tokenize` returns to users.

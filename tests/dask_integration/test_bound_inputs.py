@@ -80,6 +80,12 @@ def test_checkpoint_reads_the_version_that_its_run_wrote(project, write, read):
     assert evaluate_in_checkpoint(project, "state['tas'].compute(scheduler='sync').values") == "[5 5 2 2]"
 
 
+def test_checkpoint_gives_fill_values_for_a_chunk_that_its_run_omitted(project):
+    write = "xr.Dataset({'tas': ('x', [0, 0, 1, 1])}).chunk(x=2).to_zarr('saved', mode='w');"
+    project.run([IMPORTS, write, "tas = xr.open_zarr('saved').tas"])
+    assert evaluate_in_checkpoint(project, "state['tas'].values") == "[0 0 1 1]"
+
+
 def test_checkpoint_refuses_a_chunk_that_it_never_read_once_that_is_purged(project):
     path = write_zarr_store(project.directory)
     project.run([IMPORTS, OPEN_ZARR, "import recell\nref = recell.put(dataset)"])

@@ -137,6 +137,37 @@ recorded = ensemble.compute()
     assert outcome == "True"
 
 
+def test_earlier_checkpoint_has_the_chunk_of_fill_values_that_its_run_omitted(project, expect_failure):
+    for value in (1, 2):
+        write = (
+            f"xr.Dataset({{'tas': ('x', [0, 0, {value}, {value}])}}).chunk(x=2).to_zarr('saved', mode='w');"
+        )
+        project.run(["import xarray as xr", write, "tas = xr.open_zarr('saved').tas"])
+    assert evaluate_in_checkpoint(project, "state['tas'].values") == "[0 0 2 2]"
+    reader = f"import recell; print(recell.load_checkpoint({project.name + '~1'!r})['tas'].values)"
+    process = project.run_python("-c", reader, exit_code=None)
+    assert process.stdout == "[0 0 1 1]\n" or "InputChangedError" in process.stderr
+    expect_failure("no record shows that another program did not write the chunk")
+    assert process.stdout == "[0 0 1 1]\n"
+
+
+def test_saved_layers_of_a_traced_array_stay_loaded(project, expect_failure):
+    project.write_file("counts.csv", "1\n2\n")
+    project.run(["import dask.dataframe as dd", "array = dd.read_csv('counts.csv', names=['n']).n.values"])
+    reader = f"""
+import recell
+from unittest import mock
+array = recell.load_checkpoint({project.name!r})['array']
+print(int(array.sum().compute(scheduler='sync')))
+with mock.patch('recell.client.dask.layers.segments.SavedLayer.load_layer', side_effect=AssertionError):
+    print(int(array.sum().compute(scheduler='sync')))
+"""
+    output = project.run_python("-c", reader, exit_code=None).stdout.split()
+    assert output[0] == "3"
+    expect_failure("recell's scheduler unpacks the layers of each graph that it translates")
+    assert output == ["3", "3"]
+
+
 def test_client_computes_a_checkpoints_graph_without_blocking(project, expect_failure):
     project.write_file("a.csv", "count\n1\n")
     cell = "total = dask.delayed(lambda path: time.sleep(1) or len(open(path).read()))('a.csv')"

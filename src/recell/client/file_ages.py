@@ -52,11 +52,12 @@ def has_recorded_file(directory: str, list_signatures: SignatureLister) -> bool:
 
 
 def is_unchanged_path(
-    path: str, commit_time: float, notebook_directory: str, list_signatures: SignatureLister
+    path: str, commit_time: float, notebook_directory: str, list_signatures: SignatureLister | None
 ) -> bool:
     """Return whether the absolute `path` has named the same content, or nothing, since `commit_time`.
 
     The content of a directory is its entries. A `commit_time` of 0 proves nothing.
+    Without `list_signatures`, only the links in `path` must be unchanged.
     """
 
     def is_old(entry: str, status: os.stat_result, time_ns: int) -> bool:
@@ -67,7 +68,9 @@ def is_unchanged_path(
         """`entry` and its parent have both changed, by new entries or by the replacement of `entry`."""
         if f"{notebook_directory}/".startswith(f"{entry}/"):
             return status.st_ctime_ns == status.st_mtime_ns  # A rename sets only the change time.
-        return any(has_recorded_file(directory, list_signatures) for directory in {entry, alias})
+        return any(
+            has_recorded_file(directory, list_signatures or (lambda _: ())) for directory in {entry, alias}
+        )
 
     if not commit_time:
         return False
@@ -84,9 +87,10 @@ def is_unchanged_path(
             # The change time, because `rsync` and `tar` set the modification time back.
             has_same_entries = is_old(current, parent, parent.st_ctime_ns)
             if (status := get_status(entry, follow_symlinks=False)) is None:
-                return has_same_entries
+                return has_same_entries or not list_signatures
             if not (
                 has_same_entries
+                or not (list_signatures or stat.S_ISLNK(status.st_mode))
                 or is_old(entry, status, status.st_ctime_ns)
                 or (stat.S_ISDIR(status.st_mode) and is_same_directory(entry, status, alias))
             ):
@@ -99,7 +103,7 @@ def is_unchanged_path(
                 current = "/" if os.path.isabs(target) else current
             else:
                 current = entry
-        return is_old(current, status := os.stat(current), status.st_ctime_ns)
+        return not list_signatures or is_old(current, status := os.stat(current), status.st_ctime_ns)
     except OSError:
         return False
 

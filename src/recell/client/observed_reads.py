@@ -12,7 +12,7 @@ from recell.formats.content import get_digest
 from recell.formats.errors import InputChangedError, InvalidInputError, RecellError
 from recell.formats.trace import EffectKind, ObservationKind
 from recell.formats.volatility import IN_PLACE_KINDS, VolatileKind
-from recell.tracing.locations.paths import PathMapper
+from recell.tracing.locations.paths import PathMapper, format_subject
 
 if TYPE_CHECKING:
     from recell.client.batch import Batch
@@ -65,6 +65,9 @@ class TaskReads:
                 return InputChangedError(reason.subject)
             if reason.kind not in IN_PLACE_KINDS and not reason.subject.startswith(SAVED_VERSION_REASON):
                 return create_unchecked_error(str(reason))
+        for file in (item for batch in self._batches for item in batch.updated_files):
+            if file.is_read and file.signature:
+                return create_unchecked_error(f"opened {format_subject(file.path)} to read and update it")
         return None
 
     def list_changed_inputs(self, files: RecordedFiles) -> list[Input]:

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field, fields
 from typing import NamedTuple
 
 from recell.client.file_ages import has_recorded_file, is_unchanged_path
+from recell.client.hdf5_links import list_linked_files
 from recell.cluster.process_store import get_process_store
 from recell.fingerprint.files import get_file_states, has_file_resolver
 from recell.formats.cached_property import cached_property
@@ -118,8 +119,14 @@ class RecordedFiles:
         return itertools.takewhile(lambda path: path.startswith(prefix), following)
 
     def find_version(self, path: str) -> Version | None:
+        return self.versions.get(path) or self.versions.get(self.resolve_links(path))
+
+    def resolve_links(self, path: str) -> str:
+        """Return the real path of `path` if its links led there in the run too, and otherwise `path`."""
         with suspend_tracing():
-            return self.versions.get(path) or self.versions.get(os.path.realpath(path))
+            if (real_path := os.path.realpath(path)) == path:
+                return path
+            return real_path if is_unchanged_path(path, self.commit_time, "", None) else path
 
     def is_old(self, path: str) -> bool:
         def list_signatures(directory: str) -> Iterable[tuple[str, bytes]]:
@@ -179,6 +186,9 @@ class RecordedFile:
 
     def check_file(self) -> None:
         self.files.check_files([self.path])
+        with suspend_tracing():
+            linked_paths = list_linked_files(self.path)
+        self.files.check_files(linked_paths)
 
 
 @dataclass

@@ -134,16 +134,18 @@ class CheckpointInputs:
         if version and version.content and get_file_states([path]) != [version.state]:
             return copy_saved_file(os.path.basename(path), version.content)
         install_manager_hooks()
-        versions = {path: Version(version.state)} if version else {}
-        commit_time = 0.0 if version else self._get_commit_time(path)
+        return self.create_file_check(path, version)
+
+    def create_file_check(self, path: str, version: Version | None) -> RecordedFile:
+        versions = {path: Version(version.state, signature=version.signature)} if version else {}
+        commit_time = self._get_commit_time(path)
         return RecordedFile(
             path, RecordedFiles(versions, commit_time, self._notebook_directory, self._other_roots)
         )
 
     def find_directory(self, path: str) -> RecordedDirectory | None:
         path = os.path.normpath(make_absolute(path))
-        with suspend_tracing():
-            versions = _select_versions(self._versions, os.path.realpath(path))
+        versions = _select_versions(self._versions, self.files.resolve_links(path))
         versions |= _select_versions(self._versions, path)
         if not (versions or self._policy.is_tracked(path)):
             return None

@@ -6,7 +6,7 @@ reads give what a fresh run would. `load_checkpoint` checks nothing, so its valu
 
 import contextlib
 import contextvars
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Protocol
 
 from recell.formats.context_variables import use_value
@@ -46,12 +46,18 @@ class InputBinding(Protocol):
 
 
 _binding: contextvars.ContextVar[InputBinding | None] = contextvars.ContextVar("binding")
+# While a later cell's group from a plain run is loaded, the pickles of the continued groups that it used.
+inherited_pickles = contextvars.ContextVar[Sequence[bytes] | None]("inherited_pickles", default=None)
 _process_binding: InputBinding | None = None
 _continued_binding: InputBinding | None = None
 
 
 def get_binding() -> InputBinding | None:
     return _binding.get(_process_binding)
+
+
+def get_process_binding() -> InputBinding | None:
+    return _process_binding
 
 
 def set_process_binding(binding: InputBinding | None) -> None:

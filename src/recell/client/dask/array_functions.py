@@ -58,6 +58,8 @@ def _has_known_names(code: types.CodeType, namespace: dict[str, object]) -> bool
 
 def _is_array_attribute(name: str) -> bool:
     value = vars(sys.modules["numpy"]).get(name)
+    if isinstance(value, type):  # Any other class, such as `memmap`, may open a file.
+        return issubclass(value, sys.modules["numpy"].generic)
     return (
         name in _ARRAY_PROPERTIES
         or type(value) is float

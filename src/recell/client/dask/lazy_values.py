@@ -1,6 +1,7 @@
 """Finds the Dask collections and the other lazy arrays in the values from `load_checkpoint`."""
 
 import gc
+import os
 import sys
 import types
 from collections.abc import Iterable
@@ -11,7 +12,7 @@ from recell.client.h5py_reads import bind_h5py_file
 from recell.client.recorded_inputs import LoadedInputs
 from recell.formats.module_names import get_package
 
-LAZY_PACKAGES = frozenset({"dask", "h5py", "xarray", "zarr"})
+LAZY_PACKAGES = frozenset({"dask", "h5py", "pyarrow", "xarray", "zarr"})
 _SCALAR_TYPES = frozenset({bool, bytes, complex, float, int, str, types.NoneType})
 
 
@@ -29,7 +30,7 @@ def _bind_lazy_values(values: Iterable[Any], inputs: LoadedInputs) -> None:
     collections, visited, pending = [], dict[int, Any](), list(values)
     while pending:
         cls = type(item := pending.pop())
-        if cls in _SCALAR_TYPES or id(item) in visited or issubclass(cls, type | types.ModuleType):
+        if cls in _SCALAR_TYPES or id(item) in visited or issubclass(cls, types.ModuleType):
             continue
         visited[id(item)] = item
         if issubclass(cls, collection_type):
@@ -39,7 +40,11 @@ def _bind_lazy_values(values: Iterable[Any], inputs: LoadedInputs) -> None:
         elif (get_package(cls.__module__), cls.__name__) == ("zarr", "StorePath"):
             _trace_store(item, inputs)
         elif get_package(cls.__module__) == "h5py" and cls.__name__ in ("Dataset", "File", "Group"):
-            bind_h5py_file(item, inputs.files)
+            bind_h5py_file(item, inputs)
+        elif cls.__name__ == "FileSystemDataset" and item.filesystem.type_name == "local":
+            inputs.files.check_files(list(map(os.path.abspath, item.files)))  # pyarrow's reads have no hook.
+        elif issubclass(cls, type):
+            pending += vars(item).values() if item.__module__ == "__main__" else ()
         elif cls is types.FunctionType:  # Its globals are variables of their own.
             pending += [item.__closure__, item.__defaults__, item.__kwdefaults__, vars(item)]
         elif cls.__name__ == "ndarray":

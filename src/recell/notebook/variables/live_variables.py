@@ -25,6 +25,7 @@ from recell.notebook.restored_datasets import (
     open_loaded_datasets,
 )
 from recell.notebook.state import Binding, Origin, State
+from recell.notebook.variables.continued_values import bind_group
 from recell.notebook.variables.external_variables import install_external_values
 from recell.notebook.variables.group_values import deserialize_group
 from recell.notebook.variables.lazy_arrays import is_array_cache, is_filled
@@ -362,7 +363,7 @@ class LiveVariables:
                     # Unpickling imports modules, which an interrupt would leave partly initialized.
                     with (
                         open_loaded_datasets(binding.group),
-                        binding.origin.bind_values(),
+                        bind_group(binding.origin, self._restorer.store),
                         defer_first_interrupt(),
                         copy_loaded_arrays() if is_small else contextlib.nullcontext(),
                     ):

@@ -25,7 +25,12 @@ from recell.client.session import Session, find_session, get_session
 from recell.fingerprint.atoms import MAX_REPEATED_SIZE, encode_bytes
 from recell.fingerprint.context import Findings, get_decoding_context
 from recell.fingerprint.encoder import Encoder
-from recell.fingerprint.input_binding import get_binding, get_continued_binding
+from recell.fingerprint.input_binding import (
+    get_binding,
+    get_continued_binding,
+    get_process_binding,
+    inherited_pickles,
+)
 from recell.fingerprint.registry import (
     Reduction,
     Reference,
@@ -168,6 +173,8 @@ def restore_array(
         segment.same_cell_parents, segment.cell_number = manifest.same_cell_parents.get(digest, []), -1
         if digest in manifest.continued_digests and not isinstance(binding, CheckpointInputs):
             segment.binding = get_continued_binding() or binding
+        elif (pickles := inherited_pickles.get()) is not None and not any(digest in item for item in pickles):
+            segment.binding = get_process_binding()  # No manifest of a continued group lists it.
         if isinstance(segment.binding, CheckpointInputs):
             substitute_saved_blocks(segment)
     return array_type(build_graph(segment), segment.index.output, *arguments)

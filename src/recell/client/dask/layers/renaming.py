@@ -4,6 +4,8 @@ Dask merges layers of equal names. A saved name says nothing about the versions 
 bound to, so it can equal that of another checkpoint's layer, or of one that the reader makes.
 """
 
+import functools
+from collections.abc import Callable
 from typing import Any
 
 from dask._task_spec import GraphNode, TaskRef, convert_legacy_graph
@@ -13,13 +15,20 @@ from msgspec.structs import replace
 
 
 class _KeySet:
-    """The keys that `layer` defines, and those of the layers `used_names`."""
+    """The keys that `layer` defines, and those of the layers `used_names`.
 
-    def __init__(self, layer: Any, used_names: set[str]) -> None:
-        self._own_keys, self._used_names = set(layer), used_names
+    `is_key` says whether such a name is itself a key. xarray also passes it as the name of a DataArray.
+    """
+
+    def __init__(self, layer: Any, used_names: set[str], is_key: Callable[[str], bool]) -> None:
+        self._own_keys, self._used_names, self._is_key = set(layer), used_names, functools.cache(is_key)
 
     def __contains__(self, key: Any) -> bool:
-        return key in self._own_keys or (key[0] if type(key) is tuple and key else key) in self._used_names
+        if key in self._own_keys:
+            return True
+        if type(key) is tuple:
+            return bool(key) and key[0] in self._used_names
+        return key in self._used_names and self._is_key(key)
 
 
 def rename_records(records: list[Any], suffix: str) -> list[Any]:
@@ -30,7 +39,7 @@ def rename_records(records: list[Any], suffix: str) -> list[Any]:
     ]
 
 
-def rename_keys(layer: Any, used_names: set[str], suffix: str) -> Layer:
+def rename_keys(layer: Any, used_names: set[str], is_key: Callable[[str], bool], suffix: str) -> Layer:
     """Return `layer`, which uses keys with `used_names`, with `suffix` after the name in each key."""
     if type(layer) is Blockwise and not any(item.produces_keys for item in layer.io_deps.values()):
         return _rename_blockwise(layer, suffix)
@@ -38,7 +47,7 @@ def rename_keys(layer: Any, used_names: set[str], suffix: str) -> Layer:
         _rename_key(key, suffix): task.substitute(
             {item: _rename_key(item, suffix) for item in task.dependencies}, _rename_key(key, suffix)
         )
-        for key, task in convert_legacy_graph(layer, _KeySet(layer, used_names)).items()
+        for key, task in convert_legacy_graph(layer, _KeySet(layer, used_names, is_key)).items()
     }
     return MaterializedLayer(tasks, collection_annotations=layer.collection_annotations)
 

@@ -261,7 +261,19 @@ class SavedLayer(DeferredLayer):
             packed = segment.load_packed_layer(self.record)
             layer = unpack_layer(packed, segment.get_exposed_values(self.record.name), loads_arrays)
             suffix = segment.index.name_suffix
-            return rename_keys(layer, self._list_used_names(packed), suffix) if suffix else layer
+            return (
+                rename_keys(layer, self._list_used_names(packed), self._is_key, suffix) if suffix else layer
+            )
+
+    def _is_key(self, name: str) -> bool:
+        """Return whether the unsuffixed `name` is a key, as opposed to the name of a layer of blocks."""
+        layer_name = name + self.segment.index.name_suffix
+        for member in (self.segment, *self.segment.ancestors):
+            if record := member.index.all_records.get(layer_name):
+                packed = member.load_packed_layer(record)
+                layer = unpack_layer(packed, member.get_exposed_values(layer_name), loads_arrays=False)
+                return type(layer) is MaterializedLayer and name in layer
+        return True
 
     def _list_used_names(self, packed: PackedLayer) -> set[str]:
         names = set(packed.names[packed.own_name_count :])

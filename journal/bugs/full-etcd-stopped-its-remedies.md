@@ -17,4 +17,4 @@ and otherwise every 10 minutes, because a compaction fails the paged reads in pr
 **Test.** `tests/server/test_coordinator_space.py` fills a real etcd. It replaces an expected failure that required a put under a quota of one byte, which etcd can never accept.
 
 **A wrong guess.** At first only the node that directs GC reclaimed space. The test failed once in five runs: after that node was killed, no failover followed. Its logs were not kept, but later ones show
-that a burst overshoots a small quota, since etcd updates its size only every 100 ms. With any node reclaiming, 14 of 14 runs passed.
+that a burst overshoots a small quota, since etcd updates its size only every 100 ms. With any node reclaiming, 15 of 15 runs passed.

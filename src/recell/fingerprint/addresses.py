@@ -61,3 +61,12 @@ def create_version_reader(dictionaries: list[dict[Any, Any]]) -> Callable[[], by
     get_words = operator.itemgetter(*indexes, indexes[0])  # The repeated index makes the result a tuple.
     pack_words = struct.Struct(f"{len(indexes) + 1}Q").pack
     return lambda _=dictionaries: pack_words(*get_words(_MEMORY_WORDS))  # type: ignore[misc]
+
+
+def take_unvisited(objects: list[Any], visited_ids: set[int]) -> list[Any]:
+    """Return the distinct `objects` that are not in `visited_ids`, and add them to it."""
+    unvisited = dict(zip(iterate_ids(objects), objects, strict=True))
+    for key in visited_ids.intersection(unvisited):
+        del unvisited[key]
+    visited_ids.update(unvisited)
+    return list(unvisited.values())

@@ -16,7 +16,7 @@ from typing import Any, NoReturn
 
 import msgspec
 
-from recell.fingerprint.addresses import iterate_ids
+from recell.fingerprint.addresses import take_unvisited
 from recell.fingerprint.encoder import Encoder
 from recell.fingerprint.modules import ModuleSnapshot
 from recell.fingerprint.registry import Reduction, make_call, register_reducer
@@ -105,11 +105,7 @@ def _list_strings(values: Sequence[Any]) -> list[str]:
             break
         is_container = map(_CONTAINER_TYPES.__contains__, map(type, values))
         containers = list(itertools.compress(values, is_container))
-        unvisited = dict(zip(iterate_ids(containers), containers, strict=True))
-        for key in visited_ids.intersection(unvisited):
-            del unvisited[key]
-        visited_ids.update(unvisited)
-        values = gc.get_referents(*unvisited.values())
+        values = gc.get_referents(*take_unvisited(containers, visited_ids))
     return strings
 
 

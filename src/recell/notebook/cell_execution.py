@@ -162,7 +162,9 @@ class CellExecution:
             self.tracker.read_variables(self._state.list_library_classes())
         self._interpreter.libraries.stop_listening(commits_changes=not self._source.is_empty)
         namespace = self._interpreter.shell.namespace
-        read_values = [namespace.get(name) for name in list(self.tracker.reads)]
+        read_values = [
+            (self._state.get_variable(name), namespace.get(name)) for name in list(self.tracker.reads)
+        ]
         self._interpreter.libraries.internal_writes.end_cell(read_values)
         self.tracker.uncalled_plugins = self._plugin_calls.find_uncalled_plugins()
 

@@ -27,11 +27,12 @@ from functools import partial
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from recell.fingerprint.addresses import iterate_ids
+from recell.fingerprint.addresses import iterate_ids, take_unvisited
 from recell.fingerprint.attribute_names import AttributeNames, find_attribute_names
 from recell.fingerprint.function_caches import CACHED_FUNCTION_TYPE, is_mutable, list_cache_entries
 from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.shell_streams import STREAM_NAMES, get_shell_stream, shell_streams
+from recell.formats.module_names import get_package
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.option_stores import OPTION_STORES
 from recell.libraries.packages import ENGINE_PACKAGES
@@ -41,6 +42,7 @@ from recell.notebook.libraries.library_functions import (
     list_dispatchers,
     list_held_function_names,
 )
+from recell.notebook.records import Variable
 from recell.notebook.variables.value_description import is_namespace
 from recell.tracing.library_state.containers import get_attribute_dict
 from recell.tracing.library_state.nodes import ATOM_TYPES
@@ -176,7 +178,7 @@ class InternalWrites:
                 items = sys.modules.copy().items()
                 initial.update(item for item in items if previous.get(item[0], previous) is not item[1])
 
-    def end_cell(self, read_values: list[Any]) -> None:
+    def end_cell(self, read_values: list[tuple[Variable | None, Any]]) -> None:
         """Is called before the cell's variables are saved, which changes caches too."""
         original_ids = set(map(id, [*shell_streams.values(), sys.__stdin__, sys.__stdout__, sys.__stderr__]))
         self._replaced_streams = [
@@ -206,15 +208,23 @@ class InternalWrites:
         values = filter(is_mutable, OPTION_STORES[package].read_live_options().values())
         self._default_options[package] = [value for value in values if type(value) not in (dict, list, set)]
 
-    def _find_exposed_caches(self, read_values: list[Any]) -> set[str]:
+    def _find_exposed_caches(self, read_values: list[tuple[Variable | None, Any]]) -> set[str]:
         """Return the packages with a cache of native objects that a named or read function calls."""
-        names = self._names.accessed | self._names.global_names | list_held_function_names(read_values)
+        caches = [item for item in list(self._watch.caches.values()) if type(item[1]) is CACHED_FUNCTION_TYPE]
+
+        def may_hold_caller(variable: Variable | None) -> bool:
+            """A saved variable lists the modules of its functions, which spares a search of large data."""
+            if variable is None or variable.error:
+                return True
+            packages = set(map(get_package, variable.modules))
+            return any(package in packages and _has_native_entries(cache) for package, cache in caches)
+
+        values = [value for variable, value in read_values if may_hold_caller(variable)]
+        names = self._names.accessed | self._names.global_names | list_held_function_names(values)
         return {
             package
-            for package, cache in list(self._watch.caches.values())
-            if type(cache) is CACHED_FUNCTION_TYPE
-            and not names.isdisjoint(list_caller_names(cache))
-            and any(map(has_native_state, _list_mutable_entries(cache)))
+            for package, cache in caches
+            if not names.isdisjoint(list_caller_names(cache)) and _has_native_entries(cache)
         }
 
     def _add_part(self, key: int, package: str, part: Any, is_named: bool) -> None:
@@ -297,10 +307,8 @@ def _read_deeply(roots: Iterable[object]) -> list[Any]:
     items, array_type = level.copy(), getattr(sys.modules.get("numpy"), "ndarray", None)
     visited_ids: set[int] = set()  # `items` keeps their objects alive.
     while level:
-        holders = itertools.compress(level, map(_holds_data.__getitem__, map(type, level)))
-        unvisited = {id(item): item for item in holders if id(item) not in visited_ids}
-        visited_ids.update(unvisited)
-        parents = list(itertools.filterfalse(is_namespace, unvisited.values()))
+        holders = list(itertools.compress(level, map(_holds_data.__getitem__, map(type, level))))
+        parents = list(itertools.filterfalse(is_namespace, take_unvisited(holders, visited_ids)))
         for parent in parents:
             if type(parent).__dictoffset__:
                 # The first access to `__dict__` makes it the referent in place of the attributes.
@@ -332,6 +340,10 @@ def _list_mutable_entries(cache: Any) -> list[Any]:
     is_function = type(cache) is CACHED_FUNCTION_TYPE
     entries = [entry[2] for entry in list_cache_entries(cache)] if is_function else list(dict.values(cache))
     return [entry for entry in entries if type(entry).__dictoffset__ or is_mutable(entry)]
+
+
+def _has_native_entries(cache: Any) -> bool:
+    return any(map(has_native_state, _list_mutable_entries(cache)))
 
 
 def _read_entry_attributes(cache: Any, names: set[str]) -> list[Any]:

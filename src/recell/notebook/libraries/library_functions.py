@@ -2,10 +2,12 @@
 
 import functools
 import gc
+import itertools
 import sys
 from types import FunctionType
 from typing import Any
 
+from recell.fingerprint.addresses import take_unvisited
 from recell.fingerprint.function_caches import CACHED_FUNCTION_TYPE
 from recell.fingerprint.instance_state import find_content_reader, find_native_base
 from recell.fingerprint.modules import is_user_module
@@ -15,6 +17,7 @@ from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 from recell.tracing.library_state.containers import get_attribute_dict
 
 _DISPATCHER_CODE = functools.singledispatch(len).__code__  # type: ignore[attr-defined]
+_FUNCTION_TYPES = frozenset({FunctionType, CACHED_FUNCTION_TYPE})
 _HOLDER_TYPES = frozenset({dict, frozenset, functools.partial, list, set, tuple})
 
 
@@ -49,25 +52,24 @@ def list_held_function_names(values: list[Any]) -> set[str]:
     names: set[str] = set()
     visited_ids: set[int] = set()
     while values:
-        functions = (
-            item
-            for item in values
-            if type(item) in (FunctionType, CACHED_FUNCTION_TYPE)
-            and not is_user_module(getattr(item, "__module__", None))
+        names.update(
+            getattr(item, "__name__", "")
+            for item in _select_instances(values, _FUNCTION_TYPES)
+            if not is_user_module(getattr(item, "__module__", None))
         )
-        names.update(getattr(item, "__name__", "") for item in functions)
-        holders = {
-            id(item): item for item in values if type(item) in _HOLDER_TYPES and id(item) not in visited_ids
-        }
-        visited_ids.update(holders)
+        holders = take_unvisited(_select_instances(values, _HOLDER_TYPES), visited_ids)
         # The garbage collector tracks every function, and every container that leads to one.
-        values = list(filter(gc.is_tracked, gc.get_referents(*holders.values())))
+        values = list(filter(gc.is_tracked, gc.get_referents(*holders)))
     return names
 
 
 def has_native_state(value: object) -> bool:
     """Return whether `value` has fields that can be neither read nor serialized."""
     return not (find_content_reader(find_native_base(type(value))) or find_reducer(type(value)))
+
+
+def _select_instances(values: list[Any], classes: frozenset[Any]) -> list[Any]:
+    return list(itertools.compress(values, map(classes.__contains__, map(type, values))))
 
 
 def _unwrap_function(value: object) -> Any:

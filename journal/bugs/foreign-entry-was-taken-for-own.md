@@ -21,3 +21,6 @@ A task's second listing is still not compared, since its siblings publish into i
 **A second gap,** which an independent test found too: the files of a cell's tasks were accepted by name. A listing that lacked them, or a read of other bytes in a cleared tree, was saved.
 The cell's last listing of each directory, and the digest of each such read, are now compared with what was published. That hashes the files that a cell reads from its tasks in a cleared tree.
 Repeated listings were 45 to 50% slower in one sample. A directory whose signature has not changed is no longer listed again; that was not timed.
+
+That comparison caused a regression, which the next independent test found: a cell that edited its task's file and then read it ran every time. A read after the
+cell's own write is no longer compared (`tests/outputs/regressions/edit_of_task_output_reruns_cell.py`).

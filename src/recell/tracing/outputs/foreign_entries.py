@@ -17,10 +17,12 @@ class ForeignEntries:
     """Is told of each change before it happens, by physical path. `locate` is that of the overlay.
 
     `paths` are the entries that the work met and did not make. Its tasks may have made them.
+    `unchanged_paths` are those that it has not written since.
     """
 
     def __init__(self, locate: Callable[[str], str]) -> None:
         self.paths: set[str] = set()
+        self.unchanged_paths: set[str] = set()
         self.is_ignored: Callable[[str], bool] = lambda path: False
         self._locate = locate
         # The entry that each removal concerned. It is still there if the call fails.
@@ -29,6 +31,7 @@ class ForeignEntries:
         self._link_sources: dict[str, str] = {}
 
     def add_entry(self, path: str) -> None:
+        self.unchanged_paths.discard(path)
         self._removed_entries.pop(path, None)
         self._link_targets.pop(path, None)
 
@@ -60,6 +63,7 @@ class ForeignEntries:
     def add_path(self, path: str) -> None:
         if is_utf8(path) and not self.is_ignored(path):
             self.paths.add(path)
+            self.unchanged_paths.add(path)
 
 
 def describe_foreign_entry(path: str) -> str:

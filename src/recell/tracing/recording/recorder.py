@@ -221,7 +221,9 @@ class Recorder:
             self.log.import_inputs.add(path)
         if self.outputs.is_determined(path) and self._close_watch:
             self._close_watch.add_read(physical_path := self.outputs.resolve_parents(path))
-            if physical_path in self.outputs.foreign_entries.paths and os.path.isfile(physical_path):
+            if physical_path in self.outputs.foreign_entries.unchanged_paths and os.path.isfile(
+                physical_path
+            ):
                 self._hash_foreign_file(physical_path)
         if not self.inputs.has_read(path):
             self.log.probe_times.setdefault(path, time.monotonic())

@@ -14,7 +14,6 @@ Control: cell 3 is edited, so that it executes.
 # cases: default --purged
 # requires: xarray zarr
 
-import shutil
 import sys
 
 from tests.support.scenarios.checkpoint_values import CheckpointProject
@@ -38,7 +37,8 @@ def run_scenario(project):
     project.get_python_output("-c", WRITE_STORE.format(1.0))
     project.commit_notebook(CELLS)
     if "--purged" in sys.argv:
-        shutil.rmtree(project.directory / "tas.zarr/tas/c")
+        for path in list((project.directory / "tas.zarr/tas").rglob("[0-9]")):
+            path.unlink()
     else:
         project.get_python_output("-c", WRITE_STORE.format(5.0))
     if IS_CONTROL:

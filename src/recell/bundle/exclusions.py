@@ -84,6 +84,7 @@ class Exclusions:
         self.omitted_outputs: set[Observation] = set()
         self.task_trees: list[Content] = []
         self.withheld_paths: set[str] = set()
+        self.withheld_paths_by_cell: list[set[str]] = []
         self._withheld_entries: set[str] = set()
         self.private_urls = PrivateUrls(staging.store)
         self.gate = ExportGate(self.matches_file_pattern, self.private_urls)
@@ -247,12 +248,14 @@ class Exclusions:
         self.withheld_paths.update(f"{NOTEBOOK_ROOT}/{path}" for path in self._withheld_modules)
         for effects in records:
             removed = set(list_removed_writes(effects.files))
-            self.withheld_paths.update(
+            paths = {
                 item.path
                 for item in effects.files
                 if item.kind in (EffectKind.WRITE, EffectKind.SYMLINK) and item not in removed
                 if not (self._keep_file(item) or self.private_urls.find_path_host(item.path))
-            )
+            }
+            self.withheld_paths_by_cell.append(paths)
+            self.withheld_paths |= paths
         self._withheld_entries = self.withheld_paths.union(*map(iterate_ancestors, self.withheld_paths))
 
     def _mark_absences(self, observations: list[Observation]) -> list[Observation]:

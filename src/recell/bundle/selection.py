@@ -321,11 +321,14 @@ class Selection:
             copied_links=find_copied_links(all_included_paths, input_links, mapper),
             input_times=read_input_times(all_included_paths, mapper),
             omitted_output_writers=[
-                (compute_rebase_fingerprint(cell.code, cell.dependencies), sorted(paths))
-                for cell, paths in zip(
-                    self.records.cells, self._assumptions.omitted_paths_by_cell, strict=True
+                (compute_rebase_fingerprint(cell.code, cell.dependencies), sorted(omitted | withheld))
+                for cell, omitted, withheld in zip(
+                    self.records.cells,
+                    self._assumptions.omitted_paths_by_cell,
+                    self._exclusions.withheld_paths_by_cell,
+                    strict=True,
                 )
-                if paths
+                if omitted or withheld
             ],
         )
 

@@ -103,7 +103,17 @@ class AssumptionSelector:
                     and not _contains_path(outputs, item.path)
                 )
                 paths = {item.path for item in records.effects[position].files}
-                self.rewritten_inputs.update(found_files.intersection(paths))
+                # The order of a volatile task's read and its cell's write is unknown.
+                volatile_reads = records.cells[position].volatile_inputs
+                volatile_paths = {
+                    item.subject for item in volatile_reads if item.kind is ObservationKind.FILE
+                }
+                volatile_paths &= {
+                    item.subject
+                    for item in observations
+                    if volatile_paths and item.kind is ObservationKind.FILE
+                }
+                self.rewritten_inputs |= (found_files & paths) | ((volatile_paths & paths) - changed_paths)
                 changed_paths |= paths
                 found_files.update(
                     item.subject

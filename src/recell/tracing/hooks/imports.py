@@ -104,20 +104,34 @@ def _find_module(original: Function, finder: Any, name: str, target: Any = None)
     return spec
 
 
-def record_found_module(spec: Any) -> None:
-    """Make the file of a local module an input of user code that only tests for it."""
-    if spec and spec.has_location and _is_local(spec.origin) and is_recording():
-        _mark_as_derived(spec.origin)
-        add_note(NoteKind.PROBE, spec.origin)
+def record_module_test(name: str, spec: Any) -> None:
+    """Make the path of a local module or namespace package an input of user code that only tests for it."""
+    if not (state.view and is_recording()):
+        return
+    if spec is None:
+        paths = [os.path.join(state.view.directory, *name.split("."))]
+    else:
+        paths = [spec.origin] if spec.has_location else list(spec.submodule_search_locations or ())
+    for path in filter(_is_local, paths):
+        _mark_as_derived(path)
+        add_note(NoteKind.PROBE, path)
+
+
+def _is_package_directory(path: str) -> bool:
+    """Return whether `path` is in the `__path__` of a loaded package."""
+    name = os.path.basename(path)
+    modules = (module for key, module in list(sys.modules.items()) if key.rpartition(".")[2] == name)
+    return any(path in call_untraced(list, getattr(module, "__path__", ())) for module in modules)
 
 
 def _get_importer(original: Function, path_item: Any) -> Any:
     """`pkgutil.iter_modules` lists the absolute path of an importer, and nothing if there is none."""
     importer = original(path_item)
     if is_recording() and is_user_call(("pkgutil",)) and _is_local(path := os.fsdecode(path_item)):
-        add_path_note(NoteKind.PROBE, path)
-        if not os.path.isabs(path) and isinstance(getattr(importer, "path", None), str):
+        is_derived = not os.path.isabs(path) or _is_package_directory(path)
+        if is_derived and isinstance(getattr(importer, "path", None), str):
             _mark_as_derived(importer.path)
+        add_path_note(NoteKind.PROBE, path)
     return importer
 
 

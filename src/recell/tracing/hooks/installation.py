@@ -34,7 +34,7 @@ from recell.tracing.environment.package_variables import NATIVE_VARIABLES
 from recell.tracing.environment.preimported_modules import check_preimported_modules, check_relative_import
 from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import find_caller, get_library_prefixes, is_user_call
-from recell.tracing.hooks.imports import check_shadowed_library, record_found_module
+from recell.tracing.hooks.imports import check_shadowed_library, record_module_test
 from recell.tracing.hooks.library_data import install_library_data_hooks
 from recell.tracing.hooks.patching import Function, wrap_permanently
 from recell.tracing.locations.path_literals import source_paths
@@ -166,8 +166,8 @@ def _find_module(original: Function, name: str, package: str | None = None) -> A
     if top_level_name and top_level_name not in sys.modules and not find_caller()[1]:
         check_shadowed_library(top_level_name)
     spec = original(name, package)
-    if name not in sys.modules and not find_caller()[1]:
-        record_found_module(spec)
+    if top_level_name and name not in sys.modules and not find_caller()[1]:
+        record_module_test(name, spec)
     return spec
 
 

@@ -12,7 +12,10 @@ any thread can read it, because a pool's processes end without exit handlers. Th
 My first version set the variable after the cell's settings were captured, which made every first cell volatile. For a task it waited for a volatile reason,
 which only the worker derives later.
 
-**Test.** `checkpoint_omits_tasks_of_subprocess.py`, with a script, a fork, a task's script and an export.
+The independent test of this fix restored a copy of `os.environ`, which named the first run's file. `subprocess.Popen` now gets the present value of that variable, and of the
+one for forced cells. A direct `os.execve` or `os.posix_spawn` with such a copy still gets the old ones.
+
+**Tests.** `checkpoint_omits_tasks_of_subprocess.py`, with a script, a fork, a task's script and an export, and `saved_environment_hides_subprocess_tasks.py`.
 
 **Cost.** One failed `open` for each executed cell, and for each task that started a process. What a background process reports after its cell has ended
 goes to the next cell, which keeps tasks only if it is volatile. A process that is started with a cleared environment reports nothing.

@@ -245,10 +245,24 @@ def _remove_tree(
 
 def _start_program(original: Function, /, *args: Any, **kwargs: Any) -> Any:
     """Ignore programs such as uname and fc-list that libraries run while they are imported."""
+    if (
+        (environment := kwargs.get("env"))
+        and environment is not os.environ
+        and environment is not os.environb
+    ):
+        kwargs["env"] = _update_work_variables(environment)
     if is_recording() and not is_library_import():
         return original(*args, **kwargs)
     with _program_mode_lock, ThreadMode(Mode.SUSPENDED, PROGRAM_MODE_INDEX):
         return original(*args, **kwargs)
+
+
+def _update_work_variables(environment: Any) -> Any:
+    """A copy of `os.environ` in a restored variable or a task's global names another process's work."""
+    present = vars(os.environb)["_data"]
+    keys = [key for key in environment if os.fsdecode(key) in ("RECELL_FORCE_ID", "RECELL_PARENT_WORK")]
+    updates = {key: os.fsdecode(present.get(os.fsencode(key), b"")) for key in keys}
+    return {**environment, **updates} if updates else environment
 
 
 def _find_dataset_paths(original: Function, /, *args: Any, **kwargs: Any) -> Any:

@@ -3,6 +3,7 @@
 With the trigger, only the last assertion is expected to fail. After a fix, move the test to its subject.
 """
 
+import json
 import os
 import shutil
 import threading
@@ -264,11 +265,12 @@ def test_editable_bundle_omits_the_input_of_reused_work(project, has_trigger, ex
         shutil.copytree(project.directory, other_project.directory, dirs_exist_ok=True)
         other_project.run(cells)
     project.run(cells)
-    options = ["--thin", "--editable-from", "4", "--dry-run"]
+    options = ["--thin", "--editable-from", "4", "--dry-run", "--json"]
     process = project.run_command("export", project.name, project.root / "bundle", *options)
-    [line] = [line for line in process.stdout.splitlines() if "data.zarr/tas/c/0/0/0" in line]
+    inputs = json.loads(process.stdout)["inputs"]
+    [chunk] = [item for item in inputs if item["path"] == "data.zarr/tas/c/0/0/0"]
     expect_failure("the export does not attribute the reused tasks to the variable's saved blocks")
-    assert line.endswith("digest only")
+    assert chunk["size"] is None
 
 
 def test_unrelated_gather_ignores_a_changed_input(project, has_trigger, expect_failure):

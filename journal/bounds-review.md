@@ -28,7 +28,7 @@ All were reproduced, by the cases of `tests/reruns/cases/bounds.toml` unless the
 | `programs.MAX_VARIABLE_COUNT` | The work depends on all environment variables |
 | `fingerprint/open_handles.MAX_MARKED_FILE_COUNT` | All files of the cell count as open |
 | `held_objects.MAX_ITEM_COUNT` | The record lists the object as changed, without a copy |
-| `parts.MAX_PART_COUNT`, `MAX_DIVIDED_SIZE`, `part_reads.MAX_SEARCHED_SIZE` | The cell depends on the whole variable |
+| `parts.MAX_PART_COUNT`, `MAX_DIVIDED_SIZE`, `part_reads.MAX_SEARCHED_SIZE` | The cell depends on the whole variable. See the general test for one exception. |
 | `lazy_arrays.MAX_OBSERVED_READS` | The cache counts as inspected |
 | `selection._MAX_COPIED_ARRAY_SIZE`, `mapped_copies.MAX_COMPARED_SIZE`, `import_files._MAX_HASHED_SIZE` | A digest, the page flags or the change time is compared instead |
 | `input_set.MAX_REHASHED_*` | The work waits for the timestamps instead |
@@ -74,3 +74,9 @@ These read an error as "nothing". I did not reproduce a wrong answer with any, a
 `tests/reruns/test_low_bounds.py` sets each integer bound to 1 in the source as it loads, in clients and workers. A new constant is covered
 without an edit. Assigning the constants after the import would have missed default arguments. CI runs one case in 16.
 Its first failure was `handoff.MAX_ATTEMPT_COUNT`: one attempt gives an error, so the counts of retries keep their values.
+
+A run of 114 further cases had one failure, `parts-shared_entry_changes`, which is still open. For a value without parts, a cell that
+reads it and an alias of one of its entries depends on their being in one group, but not on which entry they share. So
+`years is config['years']` is stale after `years` is bound to another entry of equal content (`alias_of_equal_entry_in_large_dictionary`).
+The likely fix is an ALIASES read for all such variables in `cell_variables.py`, as for parts. It is untried, and would rerun more cells
+after an edit that adds a member to the group. The remaining cases have not been run with low bounds.

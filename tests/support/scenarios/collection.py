@@ -63,6 +63,9 @@ def run_script(path: Path, arguments: list[str], log_path: Path) -> None:
 
 def describe_unmet_requirement(name: str) -> str | None:
     """`name` is a key of PROGRAMS_BY_FEATURE, or a package with an optional version specifier."""
+    if name == "history":
+        process = subprocess.run(["git", "cat-file", "-e", "5e4fb11e"], cwd=REPOSITORY, capture_output=True)
+        return "needs the history of the repository" if process.returncode else None
     if name == "pidfd":
         version = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
         return None if sys.platform == "linux" and version >= (6, 15) else "needs Linux 6.15"
@@ -104,7 +107,7 @@ class ScriptModule(pytest.Module):
         for name in requirements:
             if "<" in name:
                 self.add_marker("libraries")
-            elif name == "accounts" or name not in ("pidfd", *PROGRAMS_BY_FEATURE):
+            elif name == "accounts" or name not in ("history", "pidfd", *PROGRAMS_BY_FEATURE):
                 self.add_marker("full_environment")
         for case in read_directive(source, "cases") or ["default"]:
             yield pytest.Function.from_parent(self, name=case, callobj=self._create_test(case, requirements))

@@ -10,6 +10,8 @@ Cause (read from the code): notebook/cell_sequence.py accepts an imported cell o
 --control makes the bundle with the present release.
 """
 
+# requires: history
+
 from tests.support.scenarios.script import IS_CONTROL, require_equal
 from tests.support.scenarios.upgrades import UpgradedDeployment
 from tests.support.scenarios.workspace import run_in, write_file, write_notebook

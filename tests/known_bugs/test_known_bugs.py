@@ -5,7 +5,13 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.scenarios.collection import TEST_TIMEOUT, BugReproducedError, run_script
+from tests.support.scenarios.collection import (
+    TEST_TIMEOUT,
+    BugReproducedError,
+    describe_unmet_requirement,
+    read_directive,
+    run_script,
+)
 
 DIRECTORY = Path(__file__).parent
 SCRIPT_PATHS = {
@@ -35,4 +41,7 @@ def list_open_bugs():
 @pytest.mark.parametrize("command", list(list_open_bugs()))
 def test_known_bug(command, tmp_path):
     script_name, *arguments = command.split()
+    requirements = read_directive(SCRIPT_PATHS[script_name].read_text(), "requires")
+    for reason in filter(None, map(describe_unmet_requirement, requirements)):
+        pytest.skip(reason)
     run_script(SCRIPT_PATHS[script_name], arguments, tmp_path / "output.log")

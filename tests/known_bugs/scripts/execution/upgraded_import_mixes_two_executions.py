@@ -15,7 +15,7 @@ Cause (read from the code; the status line shows the executions): notebook/cell_
 """
 
 # cases: default --task
-# requires: xarray zarr
+# requires: history xarray zarr
 
 import sys
 

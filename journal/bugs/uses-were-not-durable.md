@@ -13,7 +13,8 @@ each nonzero retention. A used record gets a new version, so a replica that was 
 succeeds, and the time is kept in memory until there is space. The sampling service is deleted. The idle exit drains the store node.
 
 **A replica that is down.** A blob has no version, so at first such a replica kept its older time, and deleted the blob early once it was the primary. The primary now logs these uses,
-and a scan lists each blob with the hour of its use. The recovery records a new use of a blob whose replicas differ by over an hour, which may keep it for one more retention.
+and a scan lists each blob with the hour of its use. If the replicas differ by over an hour, the recovery gives all the latest time. My first version wrote the present time, and its
+independent test showed that an outage after a disk's replacement then restarted the retention of a third of the garbage (`outage_renews_retention_of_garbage.py`).
 Asking the backups during each sweep was rejected by reasoning: a substitute's copies are all new, so a degraded cluster would reclaim no blob for 14 days.
 `test_returning_replica_gets_the_use_times_of_blobs` covers the log, the scan and a long absence.
 

@@ -182,6 +182,20 @@ class StorageEngine:
         rows = zip(keys, self.table.get(keys), strict=True)
         self._apply_changes({key: row[:-USE_TIME_SIZE] + use_time for key, row in rows if row})
 
+    def raise_use_times(self, use_times: Mapping[Digest, int]) -> None:
+        """Give each stored blob its time in `use_times`, unless it has a later one."""
+        raised = [
+            name for name, time in self.get_use_times(list(use_times)).items() if time < use_times[name]
+        ]
+        keys = [BLOB_PREFIX + digest for digest in raised]
+        self._apply_changes(
+            {
+                key: row[:-USE_TIME_SIZE] + use_times[digest].to_bytes(USE_TIME_SIZE, "little")
+                for digest, key, row in zip(raised, keys, self.table.get(keys), strict=True)
+                if row
+            }
+        )
+
     def get_metadata(self, name: str) -> bytes | None:
         return self.table.get([METADATA_PREFIX + name.encode()])[0]
 

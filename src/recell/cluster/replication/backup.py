@@ -121,7 +121,7 @@ class Backup:
         async with stream.lock:
             if batch.blobs:
                 await verification
-            await self._storage.prefetch_rows([*batch.blobs, *batch.used_digests])
+            await self._storage.prefetch_rows([*batch.blobs, *batch.used_digests, *batch.use_times])
             await self._require_membership(batch.version)
             if batch.stream_id > stream.stream_id:
                 stream.stream_id, stream.applied_sequence = batch.stream_id, 0
@@ -142,6 +142,8 @@ class Backup:
                 if blobs:
                     apply_blobs(self._engine, blobs)
                 self._engine.touch_blobs(batch.used_digests)
+                if batch.use_times:
+                    self._engine.raise_use_times(batch.use_times)
 
     def _select_unfenced(self, changes: Mapping[ObjectName, T], version: int) -> Mapping[ObjectName, T]:
         """Return the `changes` whose partitions are still in the epoch that they had at `version`."""

@@ -69,6 +69,8 @@ class WriteBatch(msgspec.Struct, array_like=True):
     """In the stream of DISK_MARKS, the marks of the other replicas when the batch was sent."""
     write_number: int = 0
     """The primary's number of the last of these writes."""
+    use_times: dict[Digest, int] = {}
+    """Earlier uses of blobs, which a replica has missed."""
 
 
 class WriteReceipt(msgspec.Struct, array_like=True):

@@ -97,7 +97,7 @@ class Reconciler:
         return [digest for absent_digests in absent for digest in absent_digests]
 
     async def reconcile_use_times(self, digests: Sequence[Digest]) -> None:
-        """Record a use of each blob of which a replica has missed one, since GC asks only the primary."""
+        """Give all replicas of each blob the latest of their use times, since GC asks only the primary."""
         await self._storage.prefetch_rows(digests)
         for group in self._group_names(digests):
             request = ReadRequest(group.version, group.names)
@@ -108,10 +108,13 @@ class Reconciler:
             self._tracker.check_primary(group.indexes, group.version)
             copies = [self._engine.get_use_times(group.names), *responses]
             times = {name: [copy[name] for copy in copies if name in copy] for name in group.names}
-            outdated = [
-                name for name, items in times.items() if items and max(items) - min(items) > TIME_RESOLUTION
-            ]
-            self._replicator.write_use_times(StreamKind.BLOBS, outdated)
+            latest_times = {
+                name: max(items)
+                for name, items in times.items()
+                if items and max(items) - min(items) > TIME_RESOLUTION
+            }
+            if latest_times:
+                self._replicator.raise_use_times(latest_times)
 
     async def fetch_blobs(
         self, digests: Sequence[Digest], *, reads_evicted: bool

@@ -107,6 +107,16 @@ class Replicator:
         for key in committed:
             self._uncommitted.pop(key, None)
 
+    def raise_use_times(self, use_times: Mapping[Digest, int]) -> None:
+        """Give each blob at least its time in `use_times`, on every replica."""
+        self._storage.engine.raise_use_times(use_times)
+        placement = self._tracker.placement
+        for digest, index in zip(use_times, placement.get_indexes(use_times), strict=True):
+            for node_id in placement.partitions[index].backups:
+                pending = self._open_batch(node_id, StreamKind.BLOBS)
+                pending.batch.use_times[digest] = use_times[digest]
+                pending.byte_count += DIGEST_SIZE
+
     def delete_source_blobs(self, digests: Sequence[Digest]) -> None:
         """Have former replicas delete `digests` too, so that the backfill does not copy them back."""
         placement = self._tracker.placement

@@ -225,6 +225,27 @@ def test_fallback_of_a_task_that_cannot_repeat_becomes_an_error(site):
     assert {path.read_text() for path in site.root.glob("project/*.log")} == {"x"}
 
 
+APPEND = "time.sleep(0.1); open('../inputs/log', 'a').write(f'{index} '); return index"
+
+
+def test_every_append_to_a_shared_file_is_kept_or_fails(site):
+    """Only the first task on the sick worker creates the file, and the other workers keep changing theirs."""
+    (site.root / "inputs" / "log").touch()
+    site.mount_on_sick_worker("empty")
+    outcomes = site.run_script(define_task(APPEND))
+    kept = sorted(map(int, (site.root / "inputs" / "log").read_text().split()))
+    errors = [outcome for index, outcome in enumerate(outcomes) if index not in kept]
+    assert errors and all(f"inputs/log on worker {SICK_WORKER}," in str(error) for error in errors)
+    assert [outcomes[index] for index in kept] == kept
+
+
+@pytest.mark.parametrize("mount_target", ["inputs", "empty"], ids=["other-mount-point", "same-mount-point"])
+def test_tasks_that_create_one_file_on_healthy_workers_run_once(site, mount_target):
+    site.mount_on_sick_worker(mount_target, target=mount_target)
+    assert site.run_script(define_task(APPEND)) == EXPECTED
+    assert sorted(map(int, (site.root / "inputs" / "log").read_text().split())) == EXPECTED
+
+
 @pytest.mark.parametrize(
     "statement",
     ["1 / 0", "open('../inputs/absent')", "open('../inputs')", "import h5py; h5py.File('../inputs/absent')"],

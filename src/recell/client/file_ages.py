@@ -61,8 +61,7 @@ def is_unchanged_path(
     """
 
     def is_old(entry: str, status: os.stat_result, time_ns: int) -> bool:
-        limit = int(commit_time * SECOND_NS) + _get_clock_offset(entry, status.st_dev)
-        return time_ns + get_resolution_ns(status) <= limit
+        return _precedes_time(entry, status, time_ns, commit_time)
 
     def is_same_directory(entry: str, status: os.stat_result, alias: str) -> bool:
         """`entry` and its parent have both changed, by new entries or by the replacement of `entry`."""
@@ -106,6 +105,20 @@ def is_unchanged_path(
         return not list_signatures or is_old(current, status := os.stat(current), status.st_ctime_ns)
     except OSError:
         return False
+
+
+def is_older_entry(path: str, wall_time: float) -> bool:
+    """Return whether `path` exists, is not empty, and has not changed since `wall_time`."""
+    with suspend_tracing(), contextlib.suppress(OSError):
+        status = os.stat(path)
+        time_ns = max(status.st_ctime_ns, os.lstat(path).st_ctime_ns)
+        return status.st_size > 0 and _precedes_time(os.path.realpath(path), status, time_ns, wall_time)
+    return False
+
+
+def _precedes_time(real_path: str, status: os.stat_result, time_ns: int, wall_time: float) -> bool:
+    limit = int(wall_time * SECOND_NS) + _get_clock_offset(real_path, status.st_dev)
+    return time_ns + get_resolution_ns(status) <= limit
 
 
 def _get_clock_offset(real_path: str, device: int) -> int:

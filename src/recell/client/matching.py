@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import msgspec
 
 from recell.client.batch import Batch
+from recell.client.file_ages import is_older_entry
 from recell.client.file_view import FileView
 from recell.client.history import archive_histories, expand_histories, replace_changes
 from recell.client.lost_results import find_outdated_trees
@@ -110,7 +111,10 @@ def _select_entries(candidates: list[Candidate], view: View, file_view: FileView
         if record and (conflicts := _select_preconditions(changes, record)):
             item.conflicting_path = strip_selector(conflicts[0].subject)
         elif item.submission_time and (
-            _are_changes_of_siblings(changes, record) if record else item.changes and not changes
+            _are_changes_of_siblings(changes, record)
+            and not any(_predates_call(change, view, item.submission_time) for change in changes)
+            if record
+            else item.changes and not changes
         ):
             item.match = item.entries[-1]
             item.observations = records[item.match.observations]
@@ -202,6 +206,17 @@ def _are_changes_of_siblings(changes: list[Observation], effects: Effects) -> bo
         else item.subject in effects.shared_subjects
         for item in changes
     )
+
+
+def _predates_call(change: Observation, view: View, submission_time: float) -> bool:
+    """Return whether `change` is older than the call, so that no sibling task has made it.
+
+    SQLite writes its `-shm` through a memory map, which may leave the times unchanged.
+    """
+    path = PathMapper(view).to_path(strip_selector(change.subject))
+    if not path or change.kind is ObservationKind.LISTING:
+        return False
+    return not path.endswith("-shm") and is_older_entry(path, submission_time)
 
 
 def _install_effects(candidates: list[Candidate], view: View, file_view: FileView) -> None:

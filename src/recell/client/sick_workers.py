@@ -1,8 +1,9 @@
 """Finds the outcomes that are due to a worker which lacks files, as when one of its mounts is missing.
 
 A saved result lists its inputs, which the client validates. A failure or a volatile result lists only the
-inputs that it found absent, and its listings. If a path that it lacked exists here, and on most other
-workers, the outcome does not stand (journal/sick-workers.md).
+inputs that it found absent, its listings, and the locations of the files that it opened for an update. If a
+file that it lacked exists here, and on most other workers, the outcome does not stand
+(journal/sick-workers.md).
 """
 
 import asyncio
@@ -17,6 +18,7 @@ from recell.client.batch import Batch
 from recell.client.matching import Candidate
 from recell.cluster.store_client import StoreClient
 from recell.execution.files.messages import COMPARE_WORKER_PATHS, PathComparison
+from recell.execution.files.presence import find_other_file
 from recell.execution.messages import Call, Failed, Failure, Origin, Outcomes, Volatile
 from recell.execution.task_context import get_task_context
 from recell.formats.content import NO_CONTENT
@@ -166,6 +168,8 @@ def _find_device_error(outcome: Failed | Volatile) -> VolatileReason | None:
 
 def _find_contradictions(absent_input: Observation) -> list[tuple[str, float]]:
     """Return the existing paths that `absent_input` may lack, with their change times."""
+    if absent_input.kind is ObservationKind.METADATA:  # Another file counts, however new it is.
+        return [(subject, -math.inf)] if (subject := find_other_file(absent_input)) else []
     paths, files = [absent_input.subject], []
     if absent_input.kind is ObservationKind.LISTING:
         directory, pattern, excluded_names = split_listing_subject(absent_input.subject)

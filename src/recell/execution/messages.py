@@ -133,7 +133,8 @@ class Saved(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
 class Origin(msgspec.Struct, array_like=True, frozen=True):
     """The `worker` of an outcome that is not saved, and the files and listings that it found absent there.
 
-    A listing with entries is among them, because it may lack others.
+    A listing with entries is among them, because it may lack others. So is the location of each file that
+    it opened for an update (files/presence.py), because that may not be the file of other machines.
     Their subjects are absolute. If it `is_repeatable`, the attempt changed no real file and used no network.
     """
 

@@ -16,6 +16,7 @@ from recell.execution.files.messages import (
     SELECT_PRESENT_PATHS,
     PathComparison,
 )
+from recell.execution.files.presence import strip_inode
 from recell.execution.profiling.messages import READ_OUTPUT, READ_OWN_OUTPUT, OutputRequest, OutputResponse
 from recell.execution.queue.records import WorkerRecord
 from recell.execution.queue.task_queue import TaskQueue
@@ -110,7 +111,9 @@ class WorkerQueries:
         counts = Counter(path for answer in answers for path in answer)
         shared_paths = {path for path, count in counts.items() if 2 * count > len(answers)}
         lacked_paths = shared_paths.difference(*filter(None, responses[: len(suspects)]))
-        missing_paths = [next(filter(lacked_paths.__contains__, items), "") for items in request.path_lists]
+        missing_paths = [
+            strip_inode(next(filter(lacked_paths.__contains__, items), "")) for items in request.path_lists
+        ]
         if suspects and (examples := list(filter(None, missing_paths))):
             reason = f"{request.task_name} did not find {examples[0]}, which other workers have"
             self._edit_queue().health.report_fault(suspects[0], protocol.Fault(reason, len(examples)))

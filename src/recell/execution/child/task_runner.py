@@ -27,6 +27,7 @@ from recell.execution.child.patching_imports import list_foreign_patches
 from recell.execution.child.process_state import ProcessState
 from recell.execution.child.random_use import RandomUseDetector
 from recell.execution.child.worker_store import WorkerStore
+from recell.execution.files.presence import observe_locations
 from recell.execution.force_ids import export_task_force_id
 from recell.execution.messages import TaskGroup
 from recell.execution.pickled_values import MISSING_VALUE_REASON, publish_pickled_values
@@ -214,6 +215,8 @@ class TaskRunner:
             clean_up()
         details.log, details.task_tree = tracer.log, context.task_tree
         details.has_nested_changes = context.has_nested_changes
+        if tracer.log and tracer.log.opened_for_update:
+            context.absent_inputs.update(observe_locations(tracer.log.opened_for_update))
         if context.absent_inputs:
             details.absent_inputs = sorted(context.absent_inputs)
         if not self._has_working_directory and details.log and _has_used_location(details.log):

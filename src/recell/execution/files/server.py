@@ -1,11 +1,11 @@
 """A worker's part."""
 
 import asyncio
-import os
 from concurrent.futures import ThreadPoolExecutor
 
 from recell.cluster.blocking_store import EventLoopStore
 from recell.execution.files.messages import PING_FILE_SERVER, SELECT_PRESENT_PATHS, SERVE_FILE_REQUEST
+from recell.execution.files.presence import is_present
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 from recell.tracing.files.record_serving import FileServer
@@ -22,7 +22,7 @@ def register_file_server(handlers: HandlerTable, store: EventLoopStore, slot_cou
         return await asyncio.wrap_future(executor.submit(server.serve_request, body))
 
     async def select_present_paths(paths: list[str], peer: Connection) -> list[str]:
-        return await asyncio.wrap_future(executor.submit(lambda: list(filter(os.path.exists, paths))))
+        return await asyncio.wrap_future(executor.submit(lambda: list(filter(is_present, paths))))
 
     handlers.register(SELECT_PRESENT_PATHS, select_present_paths)
     handlers.register(SERVE_FILE_REQUEST, serve)

@@ -15,7 +15,7 @@ Trigger: one of three workers has an empty, writable directory in place of the m
 
 1. `_are_changes_of_siblings` (client/matching.py) accepts any difference in the listing of an ancestor of an
    output, also of entries that are older than the call.
-2. `select_absent_inputs` (execution/child/origins.py) has no entry for a file that O_CREAT has created.
+2. Fixed: an outcome had no entry for a file that O_CREAT had created.
 3. `describe_origin` omits the absent inputs of nested results, which the parent's process has validated.
 4. Only probes and opens call `_record_ignored_lookup` (tracing/seccomp/handler.py). `execve`, `chdir` and
    `readlink` do not.
@@ -25,7 +25,7 @@ Trigger: one of three workers has an empty, writable directory in place of the m
 Control: that worker has the mount.
 """
 
-# cases: default --append --sqlite --nested --program --paused
+# cases: --append --sqlite
 # requires: faults
 
 import contextlib

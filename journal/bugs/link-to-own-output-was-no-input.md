@@ -10,4 +10,4 @@
 **Fix.** When two accesses meet through a link, the links in both are inputs. The reverse, two paths that meet only after a link has
 changed, is checked before each reuse ([the rule](../links-to-outputs.md)).
 
-**Test.** `tests/outputs/test_linked_outputs.py`.
+**Tests.** `tests/outputs/test_linked_outputs.py`, and for the reverse `tests/outputs/regressions/input_link_now_leads_to_own_output.py`.

@@ -1,6 +1,6 @@
 # A power loss emptied the files of a finished import
 
-**Found by** an independent tester of this round.
+**Found by** an independent tester.
 
 **How it showed.** The partner deleted the bundle after `import -o`. After a power loss, the inputs and the notebook had 0 bytes.
 

@@ -1,6 +1,6 @@
 # A resumed import left temporary files
 
-**Found by** an independent tester of this round.
+**Found by** an independent tester.
 
 **How it showed.** `.recell-partial-*` files of a killed import stayed after it was repeated.
 

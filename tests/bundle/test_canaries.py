@@ -44,6 +44,11 @@ EXCLUDED_ROUTES = {
         "-file=archive.py",
     ),
     "lazy_variable": (LAZY_VARIABLE, "patients.max().compute()", "-variable=patients"),
+    "lazy_data_array": (
+        f"{LAZY_VARIABLE}\nimport xarray\npatients = xarray.DataArray(patients)",
+        "float(patients.mean())",
+        "-variable=patients",
+    ),
     "derived_lazy_variable": (
         LAZY_VARIABLE,
         "view = patients[:]",
@@ -119,6 +124,7 @@ def test_excluded_canary_is_not_exported(author, canary, route):
 def test_private_canary_is_not_exported(author, canary, route):
     for cells in PRIVATE_ROUTES[route]:
         author.run([IMPORTS, *(cell.replace("CANARY", canary) for cell in cells)])
+    assert not has_canary(author, canary)
     assert not has_canary(author, canary, "--with-inputs")
 
 

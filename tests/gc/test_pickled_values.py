@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.support.cluster import run_cluster
+from tests.support.bundles import run_json
+from tests.support.cluster import run_cluster, wait_until
 from tests.support.notebooks import Project
 
 SIZE = 2000
@@ -86,7 +87,8 @@ def test_invalidating_a_cell_spares_another_that_pickled_the_same_value(project)
 def test_cell_that_pickles_a_collected_value_is_not_reused(project):
     script = f"import os, pickle, recell; print(pickle.dumps(recell.put(os.urandom({SIZE}))).hex())"
     text = project.run_python("-c", script).stdout.strip()
-    project.run_command("gc", "--keep-unused", "0s")
+    # A session that an earlier test's fork left open protects every later value until it expires.
+    wait_until(lambda: run_json(project, "gc", "--keep-unused", "0s")["open_sessions"] == 0, timeout=300)
     project.run(
         [f"import pickle, zlib\ndata = zlib.compress(pickle.dumps(pickle.loads(bytes.fromhex({text!r}))))"]
     )

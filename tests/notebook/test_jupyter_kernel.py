@@ -225,6 +225,9 @@ def test_kernel_keeps_a_losing_execution_that_later_cells_have_used(project, lat
         is_saved = "not get_ipython().kernel.get_interactive_engine().background_cells"
         wait_until(lambda: kernel.execute_cell(f"%%recell force\n{is_saved}").text == "True")
         assert kernel.execute_cell("label == nonce.hex()").text == "True"
+        reader = f"import recell\nstate = recell.load_checkpoint({project.name!r})\n"
+        reader += "print(state['label'] == state['nonce'].hex())"
+        assert wait_until(lambda: project.run_python("-c", reader, exit_code=None).stdout) == "True\n"
 
 
 def test_new_cells_use_pending_refs_and_are_restored_unless_they_saw_progress(project):

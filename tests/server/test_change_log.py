@@ -242,7 +242,7 @@ def test_commit_is_not_confirmed_without_a_change_copy(create_cluster):
             await pool.call(address, messages.COMMIT, request)
 
     asyncio.run(commit_run())
-    shutil.rmtree(directory)
+    directory.rename(directory.with_suffix(".moved"))  # The node's next backup unlinks the files in it.
     directory.touch()
     cluster.run_recell("delete", "first")  # A deletion needs no copy.
 

@@ -14,6 +14,7 @@ import pytest
 
 from recell.formats.entry import EntryKind
 from recell.formats.errors import InvalidInputError, StorageFullError
+from recell.storage import index_updates, run_index
 from recell.storage.compaction import compact_packs
 from recell.storage.node_storage import NodeStorage
 from tests.support.blobs import create_random_blob
@@ -256,6 +257,26 @@ def test_write_waits_for_a_free_descriptor(tmp_path, method_name):
         assert await storage.read_blobs(digests) == blobs
 
     run_with_storage(tmp_path, lambda storage: asyncio.wait_for(scenario(storage), 120))
+
+
+def test_index_flush_waits_for_a_free_descriptor(tmp_path, monkeypatch):
+    writer_class = run_index.RunWriter
+
+    def fail_once(*_):
+        monkeypatch.setattr(run_index, "RunWriter", writer_class)
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    async def wait_for_flush(storage):
+        monkeypatch.setattr(run_index, "RunWriter", fail_once)
+        storage.engine.put_records([(KEY, b"value")])
+        await storage.sync()
+        while not storage.engine.index.run_count:
+            await asyncio.sleep(0.01)
+        assert run_index.RunWriter is writer_class
+        assert storage.engine.get_records([KEY]) == [b"value"]
+
+    monkeypatch.setattr(index_updates, "MAINTENANCE_INTERVAL", 0.01)
+    run_with_storage(tmp_path, lambda storage: asyncio.wait_for(wait_for_flush(storage), 120))
 
 
 def test_compaction_shrinks_the_index(tmp_path):

@@ -18,7 +18,7 @@ import time
 from tests.support.scenarios.checkpoint_values import READER_PRELUDE, judge_outcome
 from tests.support.scenarios.kernels import JupyterSite
 from tests.support.scenarios.reference import list_results
-from tests.support.scenarios.script import IS_CONTROL, require_condition, require_equal
+from tests.support.scenarios.script import IS_CONTROL, require_condition, require_equal, require_within
 from tests.support.scenarios.workspace import run_in
 
 DEFINITIONS = """
@@ -67,8 +67,7 @@ def run_scenario(site):
             site.get_python_output("-c", DEFINITIONS + WRITE_DIRECTLY)
         time.sleep(2)
         output = kernel.execute_cells(cells[3:], first_index=4).output
-        time.sleep(3)
-        require_equal(site.evaluate_in_checkpoint(HAS_VARIABLE), "True", HAS_VARIABLE)
+        require_within(lambda: site.evaluate_in_checkpoint(HAS_VARIABLE) == "True", 120)
     else:
         write_cell = (
             WRITE_DIRECTLY if IS_CONTROL else WRITE_UNDER_LOCK if "--lock" in sys.argv else WRITE_AND_LOG

@@ -31,15 +31,16 @@ DESCRIPTOR_BODY = (
     "programs = [subprocess.Popen(['echo', '1'], stdout=subprocess.PIPE) for _ in range(300)]\n"
     "        return sum(int(program.communicate()[0]) for program in programs)"
 )
-THREAD_BODY = (
-    "with ThreadPoolExecutor(300) as pool:\n            return len(list(pool.map(time.sleep, [2] * 300)))"
-)
+# No thread becomes idle before the last one has started, or has failed to start.
+THREAD_BODY = """with ThreadPoolExecutor(300) as pool, contextlib.ExitStack() as stack:
+            stack.callback((event := threading.Event()).set)
+            return len([pool.submit(event.wait) for _ in range(300)])"""
 CASES = {"--descriptors": ("-n 256", DESCRIPTOR_BODY), "--processes": ("-u 128", THREAD_BODY)}
 LIMIT, BODY = next((CASES[item] for item in sys.argv if item in CASES), ("-v 6000000", MEMORY_BODY))
 # RLIMIT_NPROC applies neither to real user 0 nor with these capabilities. Files are still accessed as root.
 UNPRIVILEGED_PREFIX = "setpriv --ruid=61234 --bounding-set=-sys_resource,-sys_admin"
 SCRIPT = f"""
-import subprocess, time
+import contextlib, subprocess, threading
 from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import recell

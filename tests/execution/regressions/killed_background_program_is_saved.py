@@ -38,8 +38,13 @@ CELL = select_case(
         "--loop": f"%%bash\nfor member in 1 2; do sh model.sh & done\n{WAIT}",
         "--nohup": f"""
             import os, time
+            descriptors = os.pipe()
+            os.set_inheritable(descriptors[1], True)
             os.system("nohup sh model.sh > model.log 2> /dev/null &{WAIT}")
-            time.sleep(5)
+            os.close(descriptors[1])
+            os.read(descriptors[0], 1)  # Returns when the model exits.
+            os.close(descriptors[0])
+            time.sleep(1)
             with open("model.log") as file:
                 print(file.read())
         """,

@@ -3,10 +3,9 @@
 --control imports the class first.
 """
 
-import time
-
 from tests.support.scenarios.deployment import Deployment
-from tests.support.scenarios.script import IS_CONTROL
+from tests.support.scenarios.script import IS_CONTROL, require_within
+from tests.support.scenarios.store_disks import count_users_over_quota
 from tests.support.scenarios.workspace import run_in
 
 SUBMIT_TASK = f"""
@@ -23,7 +22,7 @@ def check_error_type(cluster):
     cluster.commit_notebook("analysis")
     cluster.require_command("limits", "--default-quota", "100K")
     cluster.require_command("usage")
-    time.sleep(5)  # The store nodes poll the limits every 2 s.
+    require_within(lambda: count_users_over_quota(cluster), 120, 0.5)
     return "QuotaExceededError", cluster.get_python_output("-c", SUBMIT_TASK)
 
 

@@ -1,6 +1,6 @@
 """`sweep` runs variants at once although they share a path, and prints another variant's value as complete, with exit status 0.
 
-Promise: variants that write one path run in order, or again one at a time (PROV-5).
+Promise: variants that write one path run in order, or again one at a time.
 
 default  Each variant writes a scratch file of one name in TMPDIR, reads it and removes it. The variants that fail run again, but not the
          one that read a foreign value and completed.

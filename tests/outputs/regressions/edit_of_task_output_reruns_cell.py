@@ -1,6 +1,6 @@
 """A cell that changes its task's file in a directory that it cleared, and then reads it, runs every time.
 
-Promise: an unchanged notebook executes nothing (CELL-1, BRIEF-2). No other process exists.
+Promise: an unchanged notebook executes nothing. No other process exists.
 Trigger: a cell empties `work/`, its task writes a file there, and the cell overwrites that file and reads it.
   With --append it appends, and with --rename it replaces the file, as `z[0] = 5` after `to_zarr` does.
 Symptom: "runs every time: wrote work/part.txt, which another process then changed".

@@ -1,6 +1,6 @@
 """A cell is restored although a link through which it read now leads to its own output.
 
-Promise: a run gives the result of a fresh one (CELL-1). Saved work executes again if links now make two of its paths one entry.
+Promise: a run gives the result of a fresh one. Saved work executes again if links now make two of its paths one entry.
 Trigger: a cell writes `run2/done` and then lists `latest`, a link to the empty `run1`. The user empties `run2` and points `latest` at it.
   The listing is still empty before the cell, so the cell is restored and prints []. With --file, the link is one to a file.
 Cause, at the time: `check_aliases` (tracing/outputs/aliases.py) returns early unless the path of an *output* has a link, and `resolve_entry` does

@@ -1,6 +1,6 @@
 """A cell that moves a tree with a symbolic link from another file system runs every time, and blames another process.
 
-Promise: an unchanged notebook executes nothing (CELL-1). No other process exists.
+Promise: an unchanged notebook executes nothing. No other process exists.
 Trigger: a cell builds a directory with a link in a scratch file system, and `shutil.move` puts it into the project.
 Cause, at the time: `Recorder.record_rename` calls `ForeignEntries.add_link` before the rename, which fails with EXDEV. The copy that follows
   finds the link absent, which `check_entry` takes for a foreign change.

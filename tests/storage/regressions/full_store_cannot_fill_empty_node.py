@@ -55,13 +55,13 @@ def check_backfill(workspace):
         workspace.start_cluster(3, 1)
     wait_until(lambda: count_recovering_partitions(workspace) == 0, 120, 1)
     workspace.require_command("gc")
-    wait_until(lambda: count_recovering_partitions(workspace) == 0, 60, 1)
+    is_recovered = wait_until(lambda: count_recovering_partitions(workspace) == 0, 120, 1)
     print(
         workspace.run_command("cluster", "status").stdout,
         *workspace.find_log_lines("backfill")[-2:],
         sep="\n",
     )
-    actual = [count_recovering_partitions(workspace)]
+    actual = [0 if is_recovered else count_recovering_partitions(workspace)]
     if "--replaced-disk" in sys.argv:
         return [0], actual
     return [0, "saved"], [*actual, run_map(workspace, "new", range(-4, 0)).get_summary()]

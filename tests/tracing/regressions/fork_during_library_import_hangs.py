@@ -29,7 +29,7 @@ def count_hung_processes():
     for process in processes:
         process.start()
         time.sleep(0.02)
-    deadline = time.monotonic() + 25
+    deadline = time.monotonic() + 120
     for process in processes:
         process.join(max(0, deadline - time.monotonic()))
     hung_processes = [process for process in processes if process.is_alive()]

@@ -4,7 +4,7 @@
 
 Symptom: `TaskError: Task sum_fields was killed because its worker raised OSError(22, 'Invalid argument')`, in
 every run, after three or more attempts that each take about 5 GB in the worker's own process. The same bytes in
-results of 140 KB succeed. At the brief's 40,000 tasks, results of 54 KB to 128 KiB reach the limit: one
+results of 140 KB succeed. At 40,000 tasks, results of 54 KB to 128 KiB reach the limit: one
 180 x 90 field of float32 each. The reduction is the first example of docs/tasks.md.
 
 Trigger: plain use. The control has fewer results of 140 KB, with the same total size.

@@ -141,3 +141,14 @@ By a reader who wrote none of them, from the diffs.
 | 002dd000: a disabled logger | It applies only to the reference's ipykernel, so it can hide no message of recell's. Accepted. |
 | 11f6b8bd: SIGTERM as an import's success | Only the test sends it, after a complete report; without one, parsing fails. The check is stricter, because it reads a pending checkpoint again. Accepted. |
 | f8d07849: a bound on the search | It applies only to seeded defects, and a skipped seed does not count as a detection. Accepted. |
+
+## A longer wait for stability in the simulation
+
+After a change of timing, seed 3 of `test_random_faults.py` restarted one node five times beside a slow disk. That gives six probations, doubling from 10 s to 320 s, as documented, and the wait of 120 s ended first.
+`wait_until_stable` now adds the longest probation in the map; its condition is unchanged. Two readers who did not write it accepted that, one after replaying the seed. A probation that is too long would now pass there, and
+`test_probation_doubles_and_ends_with_a_restart` checks the durations.
+
+## A prune that judged by an old measurement
+
+A second reading of the new tests found that `reclaim_dropped_runs` compacted etcd only if the node's last poll, up to 10 s old, showed a shortage. Another node could then refuse runs for 600 s after a prune. It was not
+reproduced. The node now measures first.

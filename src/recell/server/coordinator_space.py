@@ -54,8 +54,7 @@ class CoordinatorSpaceMonitor:
     async def reclaim_dropped_runs(self) -> None:
         """Return the space of runs that this node has just dropped, if new runs need it."""
         self._reclaim_time = -math.inf
-        if self._space and describe_shortage(self._space):
-            await self._update_space(may_reclaim=True)
+        await self._update_space(may_reclaim=True)
 
     def get_metrics(self) -> dict[str, float]:
         if (space := self._space) is None or not self._is_responsible():

@@ -1,6 +1,8 @@
 """The second phase of a lookup: finding the oldest entry whose observations hold for this client."""
 
+import contextlib
 import itertools
+import os
 from collections.abc import Sequence
 
 import msgspec
@@ -16,7 +18,14 @@ from recell.formats.errors import ContentMissingError
 from recell.formats.history import has_selectors
 from recell.formats.records import load_available_records
 from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind, View
-from recell.tracing.locations.paths import PathMapper, is_covered, iterate_ancestors, strip_selector
+from recell.tracing.files.states import ABSENT, list_directory, select_listed_names
+from recell.tracing.locations.paths import (
+    PathMapper,
+    is_covered,
+    iterate_ancestors,
+    split_listing_subject,
+    strip_selector,
+)
 from recell.tracing.observations.validation import Validator
 from recell.tracing.outputs.errors import OutputConflictError
 from recell.tracing.scope import suspend_tracing
@@ -214,9 +223,16 @@ def _predates_call(change: Observation, view: View, submission_time: float) -> b
     SQLite writes its `-shm` through a memory map, which may leave the times unchanged.
     """
     path = PathMapper(view).to_path(strip_selector(change.subject))
-    if not path or change.kind is ObservationKind.LISTING:
+    if not path or path.endswith("-shm"):
         return False
-    return not path.endswith("-shm") and is_older_entry(path, submission_time)
+    if change.kind is not ObservationKind.LISTING:
+        return is_older_entry(path, submission_time)
+    if change.state == ABSENT:  # A listing with entries may have had the old ones.
+        _, pattern, excluded_names = split_listing_subject(change.subject)
+        with suspend_tracing(), contextlib.suppress(OSError):
+            names = select_listed_names(list_directory(path), pattern, excluded_names)
+            return any(is_older_entry(os.path.join(path, name), submission_time) for name in names)
+    return False
 
 
 def _install_effects(candidates: list[Candidate], view: View, file_view: FileView) -> None:

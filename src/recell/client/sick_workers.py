@@ -10,13 +10,13 @@ import asyncio
 import contextlib
 import math
 import os
-from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from recell.client.batch import Batch
 from recell.client.matching import Candidate
 from recell.cluster.store_client import StoreClient
+from recell.execution.child.origins import convert_to_absent
 from recell.execution.files.messages import COMPARE_WORKER_PATHS, PathComparison
 from recell.execution.files.presence import find_other_file
 from recell.execution.messages import Call, Failed, Failure, Origin, Outcomes, Volatile
@@ -25,7 +25,7 @@ from recell.formats.content import NO_CONTENT
 from recell.formats.trace import Observation, ObservationKind
 from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.tracing.files.states import ABSENT, hash_listing, list_directory, select_listed_names
-from recell.tracing.locations.paths import PathMapper, split_listing_subject, strip_selector
+from recell.tracing.locations.paths import PathMapper, split_listing_subject
 
 MAX_AVOIDED_WORKER_COUNT = 3
 
@@ -94,9 +94,9 @@ class SickWorkers:
                 self._avoid_worker(batch, candidate.index, candidate.worker)
                 mapper = PathMapper(batch.definition.group.view)
                 if context := get_task_context():  # This process may be the one that lacks them.
-                    context.absent_inputs.update(_convert_to_absent(candidate.changes, mapper))
+                    context.absent_inputs.update(convert_to_absent(candidate.changes, mapper))
                 changes = [item for item in candidate.changes if item.state == ABSENT]
-                absent_inputs = _convert_to_absent(changes, mapper)
+                absent_inputs = convert_to_absent(changes, mapper)
                 origins.setdefault(batch, {})[key] = Origin(candidate.worker, absent_inputs, True)
         for batch, batch_origins in origins.items():
             await self._find_missing_paths(batch, batch_origins, math.inf)
@@ -146,16 +146,6 @@ class SickWorkers:
 
 def _get_origin(outcome: Failed | Volatile) -> Origin:
     return outcome.failure.origin if isinstance(outcome, Failed) else outcome.origin
-
-
-def _convert_to_absent(observations: Iterable[Observation], mapper: PathMapper) -> tuple[Observation, ...]:
-    """Return the files and listings among the root-relative `observations` as `Origin.absent_inputs`."""
-    return tuple(
-        Observation(item.kind, path + item.subject.removeprefix(strip_selector(item.subject)), ABSENT)
-        for item in observations
-        if item.kind in (ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LISTING)
-        if (path := mapper.to_path(strip_selector(item.subject)))
-    )
 
 
 def _find_device_error(outcome: Failed | Volatile) -> VolatileReason | None:

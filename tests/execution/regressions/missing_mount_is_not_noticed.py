@@ -13,19 +13,20 @@ Trigger: one of three workers has an empty, writable directory in place of the m
 | `--program` | Runs an optional program below RECELL_IGNORE_PATHS | The fallback is saved | 4 |
 | `--paused` | Tests for an ignored file while the other workers pause for 3.5 s | The fallback is saved | 5 |
 
-1. `_are_changes_of_siblings` (client/matching.py) accepts any difference in the listing of an ancestor of an
-   output, also of entries that are older than the call.
-2. Fixed: an outcome had no entry for a file that O_CREAT had created.
-3. `describe_origin` omits the absent inputs of nested results, which the parent's process has validated.
-4. Only probes and opens call `_record_ignored_lookup` (tracing/seccomp/handler.py). `execve`, `chdir` and
-   `readlink` do not.
+Only cause 5 remains.
+
+1. The client accepted any difference in the listing of an ancestor of an output, also of entries that were
+   older than the call.
+2. An outcome had no entry for a file that O_CREAT had created.
+3. It omitted the absent inputs of nested results, which the parent's process had validated.
+4. Only probes and opens of ignored paths were noted, and no `execve`, `chdir` or `readlink`.
 5. `WorkerQueries._ask_witnesses` (execution/worker_queries.py) reports no missing path if no witness answers
    in 2 s.
 
 Control: that worker has the mount.
 """
 
-# cases: --append --sqlite
+# cases: default --append --sqlite --nested --program
 # requires: faults
 
 import contextlib

@@ -21,7 +21,7 @@ from recell.execution.child.file_retention import OpenFiles, release_files
 from recell.execution.child.frame_readers import FrameReaderDetector
 from recell.execution.child.hidden_distributions import observe_hidden_searches
 from recell.execution.child.libraries import switch_library_view
-from recell.execution.child.origins import select_absent_inputs
+from recell.execution.child.origins import convert_to_absent, select_absent_inputs
 from recell.execution.child.output import OutputCapture
 from recell.execution.child.patching_imports import list_foreign_patches
 from recell.execution.child.process_state import ProcessState
@@ -43,11 +43,14 @@ from recell.formats.entry import NONDETERMINISTIC
 from recell.formats.errors import ContentMissingError, RecellError
 from recell.formats.merkle import build_tree
 from recell.formats.task_tree import encode_task_tree
+from recell.formats.trace import ObservationKind
 from recell.tracing.environment.job_exports import apply_job_exports
 from recell.tracing.environment.programs import POOL_PROCESS
 from recell.tracing.environment.script_arguments import observe_serialized_arguments
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.mounts import find_device_mount
+from recell.tracing.files.states import ABSENT
+from recell.tracing.locations.paths import PathMapper
 from recell.tracing.options.error_modes import call_with_error_modes
 from recell.tracing.outputs.accounts import is_foreign
 from recell.tracing.outputs.staging_area import moved_directories
@@ -217,6 +220,13 @@ class TaskRunner:
         details.has_nested_changes = context.has_nested_changes
         if tracer.log and tracer.log.opened_for_update:
             context.absent_inputs.update(observe_locations(tracer.log.opened_for_update))
+        if context.finalizers:  # This process has validated the nested results, and may lack their inputs.
+            absent_inputs = (
+                item
+                for item in details.observations
+                if item.state == ABSENT and item.kind in (ObservationKind.PROBE, ObservationKind.LISTING)
+            )
+            context.absent_inputs.update(convert_to_absent(absent_inputs, PathMapper(group.view)))
         if context.absent_inputs:
             details.absent_inputs = sorted(context.absent_inputs)
         if not self._has_working_directory and details.log and _has_used_location(details.log):

@@ -256,6 +256,8 @@ class SyscallHandler:
             return -errno.EINVAL if self.recorder.inputs.get_status(path) else -errno.ENOENT
         if path and os.path.islink(path):
             self.recorder.record_link_read(path)
+        elif not path:
+            self._record_ignored_lookup(call)
         return None
 
     def _handle_xattr(self, call: Call) -> int | None:
@@ -307,6 +309,8 @@ class SyscallHandler:
         if path := self._read_path(call):
             self.recorder.record_probe(path)
             self._overlay.materialize_directory(self._add_logical_directory(path))
+        else:
+            self._record_ignored_lookup(call)
 
     def _handle_execute(self, call: Call) -> None:
         if self._thread_modes.is_recorded_program(call.thread_id):
@@ -315,6 +319,8 @@ class SyscallHandler:
                 self._stop_staging(f"executed {path}, which it had written")
             if self.recorder.policy.is_tracked(path):
                 self._require_access(path, os.X_OK)
+            else:
+                self._record_ignored_lookup(call)
             arguments = remove_inherited_arguments(call.read_program_arguments())
             self.recorder.record_execution(path, arguments)
             self._command_callers[call.thread_id] = create_command_caller(path, arguments)

@@ -69,5 +69,4 @@ def start_private_session() -> Iterator[ProcessPoolExecutor]:
     A test that asserts a fork needs it: in the shared session, other tests' servers displace its own.
     """
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), initializer=os.setsid) as executor:
-        yield executor
-        executor.submit(stop_servers).result()
+        yield executor  # The servers exit with the session's leader.

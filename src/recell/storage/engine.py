@@ -53,11 +53,12 @@ class DiskSpace(NamedTuple):
     free_bytes: int
     reserved_bytes: int
 
-    def require_reserve(self, fraction: float = 1.0, node_name: str = "a store node") -> None:
+    def require_reserve(self, fraction: float = 1.0, node_name: str = "") -> None:
         """Raise StorageFullError unless `fraction` of the reserve is free."""
         if self.free_bytes < fraction * self.reserved_bytes:
+            location = f" on {node_name}" if node_name else ""
             raise StorageFullError(
-                f"The disk of {node_name} has {self.free_bytes >> 20} MiB free and needs "
+                f"A store node's disk has {self.free_bytes >> 20} MiB free{location} and needs "
                 f"{self.reserved_bytes >> 20} MiB; run `recell gc`, free disk space or add a store node"
             )
 

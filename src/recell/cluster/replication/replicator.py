@@ -268,7 +268,9 @@ class Replicator:
         for pending in batches:
             receipt = await pending.wait_for_receipt()
             if needs_versions and not receipt.is_synced:
-                raise StorageFullError(f"The disk of a partner of {self._tracker.node_id} is full")
+                raise StorageFullError(
+                    f"A store node's disk is full, on a partner of {self._tracker.node_id}"
+                )
             await self._tracker.require_version(receipt.version)
         self._tracker.check_primary(indexes, version)
 

@@ -4,6 +4,7 @@ A system call shows the same string for a literal and for a path that was derive
 derived a path and also has it as a literal, a copy of the notebook uses two different files.
 """
 
+import functools
 import itertools
 import os
 import pickle
@@ -11,12 +12,14 @@ import re
 import sys
 from collections.abc import Iterable, Iterator
 
+from recell.fingerprint.files import get_file_signature
 from recell.formats.trace import ObservationKind, View
 from recell.tracing.environment.programs import LOCATION_REFERENCE, read_text_blocks
 from recell.tracing.locations.paths import NOTEBOOK_ROOT
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
 from recell.tracing.scope import state, suspend_tracing
 
+_MIN_CACHED_SIZE = 2**20
 _CONFIGURATION_SUFFIXES = (".cfg", ".ini", ".json", ".py", ".toml", ".txt", ".yaml", ".yml")
 # These return the absolute path that a library made of a relative one.
 _PATH_QUERY = re.compile(r"""encoding(\[|\.get\()\s*["']source|\.filepath\(""")
@@ -90,14 +93,11 @@ def mark_dual_paths(log: AccessLog, view: View, literals: Iterable[str]) -> None
     # Libraries derive the paths of data, of which there may be many files.
     paths = (item.subject for item in log.inputs if item.kind is ObservationKind.FILE)
     paths = (path for path in paths if path not in log.anchors or path.endswith(_CONFIGURATION_SUFFIXES))
-    ancestors = {os.fsencode("/".join(os.path.dirname(path).split("/")[:3])) for path in log.anchors}
-    blocks = itertools.chain.from_iterable(map(read_text_blocks, paths))
-    contents = (text for text in blocks if any(map(text.__contains__, ancestors)))
+    ancestors = frozenset(os.fsencode("/".join(os.path.dirname(path).split("/")[:3])) for path in log.anchors)
     with suspend_tracing():
-        prefixes = {
-            *literals,
-            *(path for text in itertools.chain(texts, contents) for path in find_literals(text)),
-        }
+        prefixes = set(literals).union(*map(find_literals, texts))
+        for path in paths:
+            prefixes |= _find_file_literals(path, ancestors)
     lengths = set(map(len, prefixes))
     for path in log.anchors if prefixes else ():
         # A common ancestor, such as /scratch/project, prefixes many paths that were not built from it.
@@ -107,6 +107,24 @@ def mark_dual_paths(log: AccessLog, view: View, literals: Iterable[str]) -> None
             if path in log.derived_paths and os.path.isdir(path):
                 # A lazily opened store is saved under one of its two names, before its chunks are read.
                 log.notes.add(Note(NoteKind.LOCATION))
+
+
+def _find_file_literals(path: str, ancestors: frozenset[bytes]) -> set[str]:
+    """A process searches a large, unchanged text file once, because a map's tasks may share it."""
+    blocks = read_text_blocks(path)
+    first_block = next(blocks, b"")
+    if len(first_block) >= _MIN_CACHED_SIZE and (signature := get_file_signature(path)):
+        return _search_unchanged_file(path, signature, ancestors)
+    return _search_blocks(itertools.chain([first_block], blocks), ancestors)
+
+
+@functools.lru_cache(maxsize=64)
+def _search_unchanged_file(path: str, signature: bytes, ancestors: frozenset[bytes]) -> set[str]:
+    return _search_blocks(read_text_blocks(path), ancestors)
+
+
+def _search_blocks(blocks: Iterable[bytes], ancestors: frozenset[bytes]) -> set[str]:
+    return {path for text in blocks if any(map(text.__contains__, ancestors)) for path in find_literals(text)}
 
 
 def mark_exposed_paths(log: AccessLog) -> None:

@@ -33,7 +33,7 @@ print('libraries' if is_fork and has_libraries else 'engine' if is_fork else 'ne
 DESCRIPTION = """import builtins, logging, os, signal, sys, threading, warnings
 print(threading.main_thread().native_id == os.getpid() == os.getpgrp() == os.getsid(0), os.getcwd())
 print(sys.argv[:2], sys.path, sys.flags.hash_randomization, sys.stdout.name, sorted(vars(builtins)))
-ignored_names = 'IPYTHONDIR', 'RECELL_PRELOAD', 'RECELL_FORCE_ID'
+ignored_names = 'IPYTHONDIR', 'RECELL_PRELOAD', 'RECELL_FORCE_ID', 'RECELL_PARENT_WORK'
 print(sorted(item for item in os.environ.items() if item[0] not in ignored_names))
 print(sorted(name for name in sys.modules if not name.startswith('recell')))
 print(sorted(map(str, warnings.filters)))

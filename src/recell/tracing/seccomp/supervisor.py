@@ -216,19 +216,15 @@ class _Tracee:
         """Work that only uses untracked paths needs no recorder, and no round trip to collect a log."""
         if self._handler is None:
             return mode != Mode.SUSPENDED and (
-                notification not in self._untracked_calls or self._is_ignored_path_recorded(notification)
+                notification not in self._untracked_calls or self._may_create_ignored_lock(notification)
             )
         return mode != Mode.SUSPENDED or self._handler.has_staged_entries()
 
-    def _is_ignored_path_recorded(self, notification: Notification) -> bool:
-        """A task's call may create a lock there, or miss a file that only its worker lacks."""
+    def _may_create_ignored_lock(self, notification: Notification) -> bool:
         if not (self._gate and self._configuration.policy.user_ignored_prefixes):
             return False
         call = Call(notification, Mode.RECORD)
-        if call.syscall.operation == "open" and call.options[0] & (os.O_CREAT | os.O_EXCL):
-            return bool(call.options[0] & os.O_EXCL)
-        calls = self._untracked_calls
-        return isinstance(calls, UntrackedCalls) and calls.is_absent_ignored_path(notification)
+        return call.syscall.operation == "open" and bool(call.options[0] & os.O_EXCL)
 
     def _get_handler(self, observation_number: int) -> SyscallHandler:
         # A background thread's call can start a handler just as its observation ends uncollected.

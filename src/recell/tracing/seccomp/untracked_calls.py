@@ -27,23 +27,12 @@ class UntrackedCalls:
     def __init__(self, policy: PathPolicy, process_id: int, memory_descriptor: int) -> None:
         self._process_id = process_id
         self._memory_descriptor = memory_descriptor
-        self._ignored_prefixes = tuple(map(os.fsencode, policy.user_ignored_prefixes))
         self._is_untracked_path = functools.lru_cache(_PATH_CACHE_LENGTH)(
             functools.partial(_is_untracked_path, policy)
         )
 
     def __contains__(self, notification: tuple[int, ...]) -> bool:
         """Return whether the call opens or probes a normalized absolute path that the policy ignores."""
-        path = self._read_path(notification)
-        return self._is_untracked_path(path) if path else False
-
-    def is_absent_ignored_path(self, notification: tuple[int, ...]) -> bool:
-        """Return whether the call names an absent absolute path below RECELL_IGNORE_PATHS."""
-        path = self._read_path(notification)
-        return (path + b"/").startswith(self._ignored_prefixes) and not os.path.lexists(path)
-
-    def _read_path(self, notification: tuple[int, ...]) -> bytes:
-        """Return b"" unless the call is an open or a probe with a readable path under `_MAX_PATH_SIZE`."""
         try:
             address = notification[_PATH_INDEXES[notification[2:4]]]
             if notification[1] == self._process_id:
@@ -51,9 +40,9 @@ class UntrackedCalls:
             else:
                 data = memory.read_bytes(notification[1], address, _MAX_PATH_SIZE)
         except (KeyError, OSError):
-            return b""
+            return False
         path, terminator, _ = data.partition(b"\0")
-        return path if terminator else b""
+        return self._is_untracked_path(path) if terminator else False
 
 
 def _is_untracked_path(policy: PathPolicy, encoded_path: bytes) -> bool:

@@ -4,8 +4,8 @@ Promise: if a task finds a file absent, also below RECELL_IGNORE_PATHS, and the 
 have it, the outcome is dropped (docs/execution.md, "Sick workers").
 Trigger: one of three workers lacks a mount. A task looks up a file on it by its absolute path, before it has
 used any tracked path, and returns a default. Every later run gets that value, also without that worker.
-Cause (fixed): `Supervisor._needs_handler` (tracing/seccomp/supervisor.py) started no handler for a call on an
-untracked absolute path, so `SyscallHandler._record_ignored_lookup` never added its note.
+Cause (read): `Supervisor._needs_handler` (tracing/seccomp/supervisor.py) starts no handler for a call on an
+untracked absolute path, so `SyscallHandler._record_ignored_lookup` never adds its note.
 Control: the task uses a relative path for the same file, as the test of this rule does.
 """
 

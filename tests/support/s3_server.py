@@ -15,6 +15,9 @@ from tests.support.cluster import reserve_port, wait_until
 
 BUCKET = "climate"
 _ACCESS_KEY, _SECRET_KEY = "dummy-access-key", "dummy-secret-key"
+# In seconds, above the timeout of a test. SeaweedFS completes an upload that its client has given up, so the
+# first attempt of a repeated upload can overwrite a later one.
+_READ_TIMEOUT = 3600
 
 
 @contextlib.contextmanager
@@ -54,8 +57,13 @@ def run_s3_server(directory: Path) -> Iterator[dict[str, str]]:
             with pytest.MonkeyPatch.context() as monkeypatch:
                 for name, value in environment.items():
                     monkeypatch.setenv(name, value)
+                monkeypatch.setattr("s3fs.S3FileSystem.read_timeout", _READ_TIMEOUT)
                 wait_until(lambda: _is_listening(ports["s3.port"]), background=server)
-                fsspec.filesystem("s3", **get_storage_options(environment)).mkdir(BUCKET)
+                file_system = fsspec.filesystem("s3", **get_storage_options(environment))
+                file_system.mkdir(BUCKET)
+                # The first upload waits for the bucket's volumes, at times beyond other processes' timeouts.
+                file_system.pipe_file(f"{BUCKET}/first-upload", b"1")
+                file_system.rm_file(f"{BUCKET}/first-upload")
                 yield environment
         finally:
             server.kill()

@@ -1,3 +1,5 @@
+import time
+
 import fsspec
 import msgspec
 import pytest
@@ -98,6 +100,19 @@ def test_concurrent_s3_reads_finish_and_are_saved_after_a_change(s3_environment,
     s3.pipe_file(paths[0], b"2")
     assert project.run(cells).texts == ["65\n"]
     assert project.run(cells).statuses == ["restored"]
+
+
+def test_client_of_the_s3_fixture_does_not_repeat_a_slow_request(s3_environment, base_url, bodies):
+    requests = []
+
+    def reply_slowly(request):
+        requests.append(request.path)
+        time.sleep(16 if len(requests) == 1 else 0)  # The default read timeout of s3fs is 15 s.
+        return 200, {"ETag": '"1"'}, b"1"
+
+    bodies["/bucket/a"] = reply_slowly
+    fsspec.filesystem("s3", anon=True, endpoint_url=base_url).info("bucket/a")
+    assert requests == ["/bucket/a"]
 
 
 def test_s3_objects_listings_and_zarr_chunks_are_inputs(s3_environment, process):

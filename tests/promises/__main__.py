@@ -11,6 +11,7 @@ import click
 
 from tests.promises.administration import Administrator
 from tests.promises.checker import Checker
+from tests.promises.existing_cluster import MAX_RUN_NUMBER, run_workload
 from tests.promises.faults import ACTIONS, RECOVERY_TIMEOUT, TARGETS, FaultInjector
 from tests.promises.history import History, exchange_beacons
 from tests.promises.summary import summarize_history
@@ -32,7 +33,7 @@ def main(context, directory, host):
     context.obj = Workload(clusters, directory / "work", History(directory / "history" / "events.jsonl"))
     context.meta["host"] = host
     if context.invoked_subcommand != "check":
-        context.obj.history.path.parent.mkdir(exist_ok=True)
+        context.obj.history.path.parent.mkdir(parents=True, exist_ok=True)
 
 
 def create_injectors(workload):
@@ -92,6 +93,36 @@ def run_users(
     threading.Timer(duration, workload.stop_event.set).start()
     workload.run_users(
         names[file_users:], maintenance_interval, names[:file_users], nested_users, array_users
+    )
+
+
+@main.command("run")
+@click.argument("receivers", nargs=-1)
+@click.option("--cluster", "cluster_file", type=PATH, required=True, help="Has an admin credential.")
+@click.option("--shared", "shared_directory", type=PATH, required=True, help="Mounted on the workers too.")
+@click.option("--duration", default=300.0, help="Seconds of load. The probe and the final reading follow.")
+@click.option("--run-number", type=click.IntRange(0, MAX_RUN_NUMBER), default=0, help="New for each check.")
+@click.option("--users", "user_count", type=click.IntRange(1), default=4, help="On this machine.")
+@click.option("--maintenance-interval", default=15.0, help="Mean seconds between GC cycles.")
+@click.option("--port", default=7400, help="Of the beacons.")
+@click.pass_context
+def run_on_existing_cluster(
+    context,
+    receivers,
+    cluster_file,
+    shared_directory,
+    duration,
+    run_number,
+    user_count,
+    maintenance_interval,
+    port,
+):
+    """Run `beacon`, `users`, `probe-reclamation` and `verify` on one running cluster, without a partner."""
+    workload, host = context.obj, context.meta["host"]
+    arguments = (workload.history, host, receivers, port, 0.1)
+    threading.Thread(target=exchange_beacons, args=arguments, daemon=True).start()
+    run_workload(
+        workload, host, cluster_file, shared_directory, duration, run_number, user_count, maintenance_interval
     )
 
 

@@ -68,7 +68,10 @@ def read_events(path: Path) -> Iterator[Event]:
 def exchange_beacons(
     history: History, host: str, receivers: Sequence[str], port: int, interval: float
 ) -> NoReturn:
-    """Every `interval` seconds, send the size of `history` to `receivers` over UDP, and record theirs."""
+    """Every `interval` seconds, send the size of `history` to `receivers` over UDP, and record theirs.
+
+    A receiver is a host name, with `:PORT` if its port is not `port`.
+    """
     history.append("beacon", host=host, sizes={})
     with socket.socket(type=socket.SOCK_DGRAM) as channel:
         channel.bind(("", port))
@@ -76,8 +79,9 @@ def exchange_beacons(
         while True:
             message = json.dumps({host: history.path.stat().st_size}).encode()
             for receiver in receivers:
+                name, _, receiver_port = receiver.partition(":")
                 with contextlib.suppress(OSError):
-                    channel.sendto(message, (receiver, port))
+                    channel.sendto(message, (name, int(receiver_port or port)))
             sizes: dict[str, int] = {}
             with contextlib.suppress(OSError):
                 while True:

@@ -5,6 +5,7 @@ from collections import Counter
 from typing import Any
 
 from tests.promises.checker import STORE_FAULT, Checker
+from tests.promises.existing_cluster import FAILOVER_FAULT
 from tests.promises.history import happens_before
 
 
@@ -57,6 +58,28 @@ def summarize_history(checker: Checker) -> dict[str, Any]:
         "probe_attempts": [len(probe["topics"]) for probe in checker.select_events("reclamation-probe")],
         "reclaimed_entries": sum(cycle["reclaimed_entries"] for cycle in cycles),
         "reclaimed_bytes": sum(cycle["reclaimed_bytes"] for cycle in cycles),
+        **_summarize_failovers(checker),
+    }
+
+
+def _summarize_failovers(checker: Checker) -> dict[str, Any]:
+    """Commands that shared a cycle have equal reports, which count once."""
+    failovers = [event for event in checker.select_events("fault") if event["fault"] == FAILOVER_FAULT]
+    ends = {event.host: event for event in checker.select_events("load-end")}
+    reports, loaded_reports, durations = set(), set(), []
+    for cycle in checker.select_operations("gc"):
+        if cycle.success and any(happens_before(event, cycle.invocation) for event in failovers):
+            report = tuple(cycle.success[name] for name in ("reclaimed_bytes", "live_bytes", "live_entries"))
+            reports.add(report)
+            durations.append(round(cycle.success["time"] - cycle.invocation["time"]))
+            if happens_before(cycle.success, ends.get(cycle.success.host)):
+                loaded_reports.add(report)
+    return {
+        "observed_failovers": len({event["version"] for event in failovers}),
+        "cycles_after_failovers": len(reports),
+        "max_gc_seconds_after_failovers": max(durations, default=0),
+        "reclaimed_bytes_after_failovers": sum(report[0] for report in reports),
+        "reclaimed_bytes_after_failovers_under_load": sum(report[0] for report in loaded_reports),
     }
 
 

@@ -45,7 +45,8 @@ class Workload:
     Midway through that period, one notebook run is paused for `long_pause` seconds.
     `attach_probability` is the share of imports that use `--attach`. Above 0, it requires that the partner's
     store nodes can read `work_directory`. Users of files need `work_directory/shared` on every machine.
-    Successive cycles take their `--mode` from `gc_modes` in turn.
+    Successive cycles take their `--mode` from `gc_modes` in turn. With a `cluster_file`, every user has that
+    credential. Without a partner site, bundles are exported but not imported.
     """
 
     cluster_directories: dict[str, Path]
@@ -57,6 +58,9 @@ class Workload:
     attach_probability: float = 0
     seed: int = 0
     gc_modes: Sequence[str] = ("automatic",)
+    fsck_probability: float = 0.1
+    first_topic: int = 0
+    cluster_file: Path | None = None
     stop_event: threading.Event = dataclasses.field(default_factory=threading.Event)
     revisions: list[tuple[str, str]] = dataclasses.field(default_factory=list)
     gc_lock: threading.Lock = dataclasses.field(default_factory=threading.Lock)
@@ -76,7 +80,7 @@ class Workload:
         """Return a user with a new directory and an empty client cache."""
         file_name = "cluster.toml" if name == "admin" else f"users/{name}.toml"
         directory = self.work_directory / f"{name}-{os.urandom(4).hex()}"
-        cluster_file = self.cluster_directories[site] / file_name
+        cluster_file = self.cluster_file or self.cluster_directories[site] / file_name
         return User(name, site, cluster_file, directory, Path(f"{directory}-home"), self.history)
 
     def create_file_user(self, name: str) -> FileUser:
@@ -200,7 +204,7 @@ class Workload:
 
     def _remove_min_retention(self) -> bool:
         """Let users' cycles reclaim what administrators' do. Return False if a fault prevented that."""
-        cluster_file = self.cluster_directories[MAIN_SITE] / "cluster.toml"
+        cluster_file = self.cluster_file or self.cluster_directories[MAIN_SITE] / "cluster.toml"
         arguments = ("limits", "--min-retention", "0s", "--cluster", cluster_file)
         self.has_zero_min_retention = run_recell(*arguments, check=False).returncode == 0
         return self.has_zero_min_retention
@@ -211,7 +215,7 @@ class Workload:
     def _run_maintenance(self, site: str, interval: float) -> None:
         admin, rng = self.create_user("admin", site), random.Random(self.seed)
         while not self.stop_event.wait(rng.uniform(0, 2 * interval)):
-            if rng.random() < 0.1:
+            if rng.random() < self.fsck_probability:
                 admin.check_store()
                 admin.list_notebooks()
             else:
@@ -247,7 +251,7 @@ class RandomUser:
     def _choose_topic(self) -> int:
         newest = int(self._workload.elapsed_time / self._workload.topic_interval)
         age = 0 if self._random.random() < 0.4 else int(self._random.expovariate(1 / 20))
-        return newest - age % (newest + 1)
+        return self._workload.first_topic + newest - age % (newest + 1)
 
     def _create_name(self) -> str:
         return f"{self._user.name}/{os.urandom(4).hex()}"
@@ -287,6 +291,8 @@ class RandomUser:
         for attempt in range(EXPORT_ATTEMPTS):
             interfere = None if attempt else delete_during_export
             if export := user.export_bundle(name, run["checkpoint"], bundle, interfere):
+                if PARTNER_SITE not in self._workload.cluster_directories:
+                    break
                 self._use_bundle(name, export)
                 return
         shutil.rmtree(bundle, ignore_errors=True)

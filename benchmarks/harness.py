@@ -33,14 +33,23 @@ def run_with_empty_cache(
 ) -> tuple[float, dict]:
     """Return the wall time and the report of `recell run`, with a new RECELL_HOME.
 
-    The report gains `start`, the command's Unix start time.
+    The report gains `start`, the command's Unix start time. With BENCHMARK_SPANS=1 it gains the `spans` of
+    run_spans.py too, in seconds since then.
     """
     with tempfile.TemporaryDirectory() as home:
         report_path = Path(home, "report.json")
-        command = [python, *RECELL_COMMAND[1:], "run", notebook_path, "--report", report_path]
+        has_spans = os.environ.get("BENCHMARK_SPANS") == "1"
+        program = ("-P", Path(__file__).with_name("run_spans.py")) if has_spans else RECELL_COMMAND[1:]
+        command = [python, *program, "run", notebook_path, "--report", report_path]
         start_time = time.time()
         seconds, _ = run_timed(command, {**environment, "RECELL_HOME": home}, notebook_path.parent)
-        return seconds, json.loads(report_path.read_text()) | {"start": start_time}
+        report = json.loads(report_path.read_text()) | {"start": start_time}
+        if has_spans:
+            report["spans"] = [
+                (round(start - start_time, 3), round(end - start_time, 3), name, round(cpu_seconds, 3))
+                for start, end, name, cpu_seconds in sorted(json.loads(Path(home, "spans.json").read_text()))
+            ]
+        return seconds, report
 
 
 @contextlib.contextmanager

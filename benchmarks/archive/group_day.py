@@ -5,6 +5,7 @@ each login machine with its users' cluster files, and pass all the output to `su
 `benchmarks.archive.background` adds long tasks and `gc`.
 A second command for one user is refused, because the two would share that user's files.
 Each user has a session. The reported CPU time is that of the whole login machine.
+With BENCHMARK_SPANS=1, each edit's record has its timeline (`benchmarks/run_spans.py`).
 
 An edit sets a new threshold and selects consecutive members. Their number and the first one both follow
 Zipf's law with exponent 1. The affected tasks compute for about 0.1 ms each, so the wait is reported as the
@@ -66,6 +67,7 @@ def run_user(archive: Archive, cluster_file: Path, pauses: Iterator[float]) -> N
             fields |= {
                 "wall_s": run.seconds,
                 "cell_s": [round(cell["wall_s"], 2) for cell in run.report["cells"]],
+                "spans": run.report.get("spans"),
             }
         except (AssertionError, RuntimeError) as error:
             fields["error"] = str(error)

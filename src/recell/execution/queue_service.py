@@ -145,7 +145,7 @@ class QueueService:
                 lane.group.resources,
                 lane.group.job_cluster_id,
             )
-            for lane in self._queue.lanes
+            for lane in self._queue.lanes.all_lanes
         ]
         workers = [
             protocol.WorkerStatus(
@@ -217,9 +217,8 @@ class QueueService:
                 self._attachments.attach_inputs(lease)
 
     def _get_group(self, group_id: protocol.GroupId, peer: Connection) -> bytes:
-        for lane in self._queue.lanes:
-            if lane.group.id == group_id:
-                return lane.group.data
+        for lane in self._queue.lanes.get_group_lanes(group_id):
+            return lane.group.data
         raise ClusterUnavailableError(f"no call of task group {group_id.hex()} is waiting on this node")
 
     def _find_sources(self, request: protocol.FindSourcesRequest, peer: Connection) -> list[str]:
@@ -330,8 +329,8 @@ class QueueService:
         group_id, counts = completion.group_id, self._uncommitted_counts
         unfinished_count = sum(
             lane.queued_count + sum(batch.running_count for batch in lane.batches)
-            for lane in self._queue.lanes
-            if lane.is_proxied and lane.group.id == group_id
+            for lane in self._queue.lanes.get_group_lanes(group_id)
+            if lane.is_proxied
         )
         self._attachments.add_blobs(completion.blobs)
         counts[group_id] += len(completion.results)

@@ -8,7 +8,7 @@ import msgspec
 from recell.execution.attachments import list_small_inputs
 from recell.execution.messages import Call, CallSource, Outcomes, TaskGroup
 from recell.execution.protocol import FUNCTION_ID_SIZE, MAX_LEASE_INPUT_SIZE, MIN_CACHED_SIZE, EncodedGroup
-from recell.formats.arguments import list_stored_contents
+from recell.formats.arguments import Composite, list_stored_contents
 from recell.formats.content import get_size
 from recell.formats.digest import hash_parts
 from recell.formats.errors import RecellError
@@ -26,6 +26,8 @@ MIN_ROUND_SIZE = 4096
 MAX_ROUND_SIZE = 32_768
 WINDOW_GROWTH = 8
 MAX_WINDOW_SIZE = 28_672
+# A call carries the name of each result in its RefLists. A group's unclaimed calls have about this many.
+MAX_UNCLAIMED_INPUT_COUNT = 500_000
 MIN_PROXIED_NODE_COUNT = 4
 # With fewer calls per store node, a proxy saves no messages.
 MIN_PROXIED_CALLS_PER_NODE = 4
@@ -62,6 +64,13 @@ def estimate_call_weight(calls: Sequence[Call]) -> int:
     """Return a proxy's work for one of `calls`, in which two small inputs equal a call without any."""
     sample = _select_sample(calls)
     return max(len(list_small_inputs(sample)) // (2 * len(sample)), 1)
+
+
+def _estimate_input_count(calls: Sequence[Call]) -> int:
+    """Return the mean number of results in the Composite arguments of a sample of `calls`, at least 1."""
+    sample = _select_sample(calls)
+    counts = [len(item.inputs) for call in sample for item in call.arguments if isinstance(item, Composite)]
+    return max(sum(counts) // len(sample), 1)
 
 
 def _select_sample(calls: Sequence[Call]) -> Sequence[Call]:
@@ -123,6 +132,7 @@ class Window:
     """Limits how many of one group's calls the queues hold, which is `call_count`. One refill may exceed it.
 
     It grows by WINDOW_GROWTH per started call, so calls that would wait for minutes stay in the client.
+    So do the calls beyond MAX_UNCLAIMED_INPUT_COUNT.
     `proxied_weight` is that of the calls that went to proxies.
     """
 
@@ -130,7 +140,7 @@ class Window:
         self.may_use_proxy = True
         self.proxied_weight = 0
         self.backlog: deque[Submission] = deque()
-        self.call_count = 0
+        self.call_count = self._unclaimed_count = 0
         self._refill_size = compute_round_size(node_count)
         self._size = self._refill_size // 2
         self._proxied_size = node_count * PROXIED_WINDOW_SIZE_PER_NODE
@@ -142,13 +152,19 @@ class Window:
             if not submission.pending_count or start == total_count:
                 self.backlog.popleft()
                 continue
-            submission.next_index = min(start + self._refill_size, total_count)
+            input_count = _estimate_input_count(submission.calls[start : start + self._refill_size])
+            free_count = max(MAX_UNCLAIMED_INPUT_COUNT // input_count, 1) - self._unclaimed_count
+            if free_count <= 0:
+                return
+            submission.next_index = min(start + min(self._refill_size, free_count), total_count)
             self.call_count += submission.next_index - start
+            self._unclaimed_count += submission.next_index - start
             yield submission, range(start, submission.next_index)
 
     def record_progress(self, started_count: int, finished_count: int) -> None:
         self._size = min(self._size + WINDOW_GROWTH * max(started_count, 0), MAX_WINDOW_SIZE)
         self.call_count -= finished_count
+        self._unclaimed_count = min(max(self._unclaimed_count - started_count, 0), self.call_count)
 
     def _get_size(self) -> int:
         return max(self._size, self._proxied_size if self.may_use_proxy and self.proxied_weight else 0)

@@ -47,5 +47,5 @@ class ShortWork:
         return None
 
     def require_regular_slots(self, group_id: GroupId) -> None:
-        for lane in self._lanes:
-            lane.needs_regular_slots |= lane.group.id == group_id
+        for lane in self._lanes.get_group_lanes(group_id):
+            lane.needs_regular_slots = True

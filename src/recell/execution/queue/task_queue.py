@@ -179,7 +179,7 @@ class TaskQueue:
     def cancel_nested_calls(self, attempt_id: bytes) -> None:
         """Interrupt the calls of the parent's attempt `attempt_id`, whether or not it has disconnected."""
         self._cancellation_times.setdefault(attempt_id, self._time)
-        for batch in [batch for lane in self.lanes if lane.depth for batch in lane.batches]:
+        for batch in [batch for lane in self.lanes.all_lanes if lane.depth for batch in lane.batches]:
             if batch.parent_attempt_id == attempt_id:
                 self.cancel_batches(batch.client, [batch.id], interrupt=True)
         for tasks in [tasks for worker in self.workers for tasks in worker.claims if not tasks.waiters]:
@@ -208,6 +208,7 @@ class TaskQueue:
                     queued_counts[waiter.batch.lane] += len(tasks.ids)
                 self._enqueue_tasks(tasks)
         for lane, count in queued_counts.items():
+            self.lanes.record_queued_calls(lane)
             self.dispatcher.announce_tasks(lane, count)
 
     def fail_lookup(self, lookup: Lookup, error: bytes) -> None:
@@ -282,7 +283,7 @@ class TaskQueue:
     def record_jobs(self, peer: Hashable, report: JobReport) -> None:
         """Tell the clients that had tasks in a job why it ended."""
         self._job_shapes.record_report(peer, report)
-        for lane in self.lanes:
+        for lane in self.lanes.all_lanes if report.end_reasons else ():
             node_ids = sorted(lane.worker_ids & report.end_reasons.keys())
             endings = [f"The scheduler ended {item}: {report.end_reasons[item]}" for item in node_ids]
             lane.job_endings += endings
@@ -422,6 +423,7 @@ class TaskQueue:
     def advance_time(self, elapsed: float) -> None:
         """Report started calls, expire the claims of silent workers, and replace unanswered wake-ups."""
         self._time += elapsed
+        self.lanes.advance_samples()
         times = self._cancellation_times
         while times and next(iter(times.values())) < self._time - CANCELLED_ATTEMPT_RETENTION:
             times.popitem(last=False)
@@ -444,7 +446,7 @@ class TaskQueue:
                     self.expire_worker(worker)
         self.workers.expire_wakes()
         self._expire_proxied_tasks(elapsed)
-        if any(lane.group.timeout for lane in self.lanes):
+        if self.lanes.timeout_lane_count:
             self._expire_merged_calls(elapsed)
         for lane in list(filter(self.workers.needs_own_account, self.lanes)):
             self._refuse_calls(lane)
@@ -501,6 +503,7 @@ class TaskQueue:
             self.counters["merged_calls_total"] += merged_count
             for tasks in self.table.select_tasks(calls):
                 self.table.add_waiter(batch, tasks, {task_id: calls[task_id] for task_id in tasks.ids})
+            self.lanes.record_queued_calls(batch.lane)
         else:
             self.table.add_waiter(batch, created, calls)
         self._restart_tasks(created)
@@ -743,7 +746,7 @@ class TaskQueue:
             return
         held_count = sum(
             len(waiter.calls)
-            for lane in self.lanes
+            for lane in self.lanes.all_lanes
             if lane.user == user
             for batch in lane.batches
             for waiter in batch.waiters

@@ -53,7 +53,7 @@ class Usage:
         self._set_charge(charge, min(charge.charged_duration, charge.age))
 
     def advance_time(self, elapsed: float, claims: Iterable[TaskSet], slot_count: float) -> None:
-        """Charge for `claims`, which are all that workers hold, and raise their lanes' `running_time`.
+        """Charge for `claims`, which are all that workers hold, and set their lanes' `running_time`.
 
         `slot_count` is this queue's part of all slots.
         """
@@ -68,6 +68,7 @@ class Usage:
             if tasks.charge:
                 running[tasks.charge] = None
         for charge in self._charges:
+            charge.lane.running_time = 0.0
             if charge not in running:
                 self._set_charge(charge, min(charge.charged_duration, charge.age + 2 * elapsed))
         self._charges = running

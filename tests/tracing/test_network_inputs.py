@@ -4,6 +4,7 @@ import fsspec
 import msgspec
 import pytest
 
+from tests.support.cluster import wait_until
 from tests.support.http_server import run_http_server
 from tests.support.notebooks import Project
 from tests.support.s3_server import BUCKET, get_storage_options, run_s3_server
@@ -139,6 +140,75 @@ def test_s3_objects_listings_and_zarr_chunks_are_inputs(s3_environment, process)
     assert (total.result, total.describe_changes()) == (3, [])
     s3.pipe_file(f"{BUCKET}/t.zarr/t/c/0", b"rewritten")
     assert f"s3://{BUCKET}/t.zarr/t/c/0 version" in total.describe_changes()
+
+
+@pytest.mark.parametrize("call", ["ls(prefix)", "glob(prefix + '/*')", "exists(prefix + '/b')"])
+def test_cache_of_a_second_s3_instance_is_not_used(s3_environment, process, call):
+    options, prefix = get_storage_options(s3_environment), f"{BUCKET}/cached-{call[:2]}"
+    s3 = fsspec.filesystem("s3", **options)
+    s3.pipe_file(f"{prefix}/a", b"1")
+    process.execute(
+        f"import s3fs; prefix = {prefix!r}\n"
+        f"instances = [s3fs.S3FileSystem(skip_instance_cache=True, **{options!r}) for _ in range(2)]\n"
+        "instances[1].ls(prefix)"
+    )
+    s3.pipe_file(f"{prefix}/b", b"1")
+    first, second = process.execute(f"result = [item.{call} for item in instances]").result
+    assert first == second
+
+
+def test_time_of_an_s3_object_is_an_input_of_the_calls_that_return_it(s3_environment, process):
+    options, prefix = get_storage_options(s3_environment), f"{BUCKET}/times"
+    s3, path = fsspec.filesystem("s3", use_listings_cache=False, **options), f"{prefix}/a"
+    s3.pipe_file(path, b"1")
+    process.execute(f"import fsspec; s3 = fsspec.filesystem('s3', **{options!r}); prefix = {prefix!r}")
+    process.execute(f"path = {path!r}")
+    detail_calls = [
+        *(
+            "modified(path)",
+            "info(path)",
+            "stat(path)",
+            "ukey(path)",
+            "open(path).details",
+            "listdir(prefix)",
+        ),
+        *("ls(prefix, True)", "find(prefix, detail=True)", "glob(prefix + '/*', detail=True)"),
+    ]
+    other_calls = [
+        *("cat(path)", "open(path).read()", "size(path)", "isfile(path)", "exists(path)", "du(prefix)"),
+        *("ls(prefix)", "find(prefix)", "glob(prefix + '/*')"),
+    ]
+    executions = {call: process.execute(f"s3.{call}") for call in detail_calls + other_calls}
+    assert [call for call, item in executions.items() if item.describe_changes()] == []
+    initial_time = s3.modified(path)
+
+    def upload_again():
+        s3.pipe_file(path, b"1")
+        return s3.modified(path) != initial_time
+
+    wait_until(upload_again)
+    assert [call for call, item in executions.items() if item.describe_changes()] == detail_calls
+
+
+@pytest.mark.parametrize(
+    ("head_etag", "get_etag", "call", "is_volatile"),
+    [
+        ('"1"', '"1"', "cat_file", False),
+        ('"1"', '"2"', "cat_file", True),
+        ('"1"', '"1"', "metadata", True),
+        *((etag, etag, "cat_file", True) for etag in ("", '""', 'W/"1"')),
+    ],
+)
+def test_s3_reply_that_no_etag_covers_is_volatile(
+    base_url, bodies, directory, head_etag, get_etag, call, is_volatile
+):
+    etags = {"HEAD": head_etag, "GET": get_etag}
+    bodies["/bucket/a"] = lambda request: (200, {"ETag": etags[request.command]}, b"1")
+    source = (
+        f"import fsspec; fsspec.filesystem('s3', anon=True, endpoint_url='{base_url}').{call}('bucket/a')"
+    )
+    with TracedProcess(directory, AWS_EC2_METADATA_DISABLED="true") as process:
+        assert [bool(process.execute(source).list_reasons()) for _ in range(2)] == [is_volatile] * 2
 
 
 @pytest.mark.parametrize("call", ["connect(name)", "sendto(b'', name)", "sendmsg([b''], [], 0, name)"])

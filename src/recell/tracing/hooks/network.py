@@ -6,6 +6,7 @@ Every other connection is seen by the tracer and makes the work volatile.
 import contextlib
 import contextvars
 import functools
+import inspect
 import json
 import os
 import sys
@@ -19,6 +20,7 @@ from urllib.parse import urlsplit
 from recell.formats.context_variables import use_value
 from recell.formats.volatility import VolatileKind
 from recell.libraries.import_hooks import call_after_import
+from recell.tracing.hooks.callers import is_user_call
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function
 from recell.tracing.hooks.s3_writes import get_s3_outputs, install_s3_write_hooks
 from recell.tracing.observations.urls import (
@@ -31,6 +33,7 @@ from recell.tracing.observations.urls import (
     fetch_version,
     is_network_accounted,
     is_version_check,
+    make_details_extent,
     make_url_subject,
     may_have_credential,
 )
@@ -58,12 +61,20 @@ _FAILED_STATUSES = (
 )
 _READ_METHODS = ("_cat_file", "_get_file", "_info", "_exists", "_isfile", "_isdir")
 _LISTING_METHODS = ("_ls", "_find")
-_FIND_PARAMETERS = ("path", "maxdepth", "withdirs", "detail", "prefix")
-_EXTENT_PARAMETERS = ("maxdepth", "withdirs", "prefix")
+# The positional parameters of the methods that can return the times, ETags and other details of S3 objects.
+_DETAIL_METHODS = {
+    "_info": ("path", "bucket", "key", "refresh", "version_id"),
+    "_ls": ("path", "detail", "refresh", "versions"),
+    "_find": ("path", "maxdepth", "withdirs", "detail", "prefix"),
+}
+_EXTENT_PARAMETERS = ("maxdepth", "withdirs", "prefix", "detail", "versions", "version_id")
+_INFO_EXTENT = make_details_extent("info", {})
 
 # A weak proxy of the HTTPFileSystem whose read is in progress. A pooled connection keeps a copy of the
 # context, so with a strong reference fsspec's idle thread would hold the notebook's variables.
 _http_file_system = contextvars.ContextVar[Any]("http_file_system", default=None)
+# True in a blocking call of fsspec, such as `glob` or `size`, that returns no details of objects.
+_discards_details = contextvars.ContextVar("discards_details", default=False)
 
 
 def install_network_hooks() -> None:
@@ -74,6 +85,9 @@ def install_network_hooks() -> None:
     wrap_function("requests.sessions", "Session.send", _send_requests_request)
     wrap_function("aiohttp.client", "ClientSession._request", _send_aiohttp_request)
     install_s3_write_hooks(_record_version)
+    wrap_function("fsspec.asyn", "sync", _run_blocking_call)
+    wrap_function("s3fs.core", "S3FileSystem._call_s3", _check_s3_reply)
+    call_after_import("s3fs.core", _observe_file_details)
     for module_name, class_name in _FILE_SYSTEMS:
         wrap_function(module_name, f"{class_name}._open", _open_object)
         for name in _READ_METHODS + _LISTING_METHODS:
@@ -91,7 +105,7 @@ def _rebind_blocking_methods(class_name: str, module: ModuleType) -> None:
     owner = getattr(module, class_name)
     for name in vars(owner).keys() & {*_READ_METHODS, *_LISTING_METHODS, "_call_s3"}:
         coroutine_function = getattr(owner, name)
-        if getattr(vars(owner).get(name[1:]), "__wrapped__", None) is coroutine_function.__wrapped__:
+        if inspect.unwrap(vars(owner).get(name[1:], object)) is inspect.unwrap(coroutine_function):
             setattr(owner, name[1:], sync_wrapper(coroutine_function))
 
 
@@ -215,13 +229,62 @@ async def _read_object(
 
     if not is_network_accounted.get():
         path = args[0] if args else next(kwargs[name] for name in ("path", "url", "rpath") if name in kwargs)
-        extent = DELIMITED_EXTENT if method_name == "_ls" else ""
-        if method_name == "_find":
-            arguments = dict(zip(_FIND_PARAMETERS, args, strict=False)) | kwargs
-            extent = json.dumps({name: arguments[name] for name in _EXTENT_PARAMETERS if arguments.get(name)})
-        await asyncio.to_thread(_record_version, file_system, path, extent)
+        arguments = dict(zip(_DETAIL_METHODS.get(method_name, ()), args, strict=False)) | kwargs
+        for extent in _list_extents(method_name, arguments) if _is_s3(file_system) else [""]:
+            await asyncio.to_thread(_record_version, file_system, path, extent)
     with _account_read(file_system):
         return await original(file_system, *args, **kwargs)
+
+
+def _list_extents(method_name: str, arguments: dict[str, Any]) -> list[str]:
+    """Return the extents that cover the result of a call of S3FileSystem. That of an object is ""."""
+    arguments = {name: arguments[name] for name in _EXTENT_PARAMETERS if arguments.get(name)}
+    if _discards_details.get():
+        arguments.pop("detail", None)
+    elif method_name == "_info":
+        return ["", make_details_extent("info", arguments)]
+    if method_name not in _LISTING_METHODS:
+        return [""]
+    if arguments.keys() & {"detail", "versions"}:
+        return [make_details_extent(method_name[1:], arguments)]
+    return [DELIMITED_EXTENT if method_name == "_ls" else json.dumps(arguments)]
+
+
+def _run_blocking_call(original: Function, loop: Any, func: Any, *args: Any, **kwargs: Any) -> Any:
+    """The coroutine `func` runs on another thread, in a copy of this context."""
+    discards_details = (
+        getattr(func, "__module__", None) in ("fsspec.asyn", "s3fs.core")
+        and func.__name__ not in (*_DETAIL_METHODS, "_checksum")
+        and not kwargs.get("detail")
+    )
+    with use_value(_discards_details, discards_details):
+        return original(loop, func, *args, **kwargs)
+
+
+def _observe_file_details(module: ModuleType) -> None:
+    """fsspec itself takes only the size and the ETag from the `details` of an open file."""
+    original = module.S3File.details
+
+    def get_details(file: Any) -> Any:
+        if is_recording() and not is_network_accounted.get() and is_user_call(["fsspec.spec"]):
+            _record_version(file.fs, file.path, _INFO_EXTENT)
+            file._details = None  # Earlier work may have fetched them.
+        return original.fget(file)
+
+    module.S3File.details = original.getter(get_details)
+
+
+async def _check_s3_reply(
+    original: Function, file_system: Any, method: str, /, *args: Any, **kwargs: Any
+) -> Any:
+    """The checks before and after the work miss an object that had other content only in between."""
+    response = await original(file_system, method, *args, **kwargs)
+    if method in ("get_object", "head_object") and not (kwargs.get("VersionId") or is_version_check.get()):
+        url = f"s3://{kwargs.get('Bucket')}/{kwargs.get('Key')}"
+        version = state.url_versions.get((NoteKind.URL, make_url_subject(url, file_system.storage_options)))
+        if version not in (None, "directory", response.get("ETag")):
+            mark_volatile(f"read {url}, which then changed", VolatileKind.EXTERNAL_ACCESS)
+    return response
 
 
 def _open_object(
@@ -262,17 +325,15 @@ def _record_version(file_system: Any, path: str, listing_extent: str = "") -> st
         return None
     if is_s3 and (outputs := get_s3_outputs()):
         version = outputs.find_version(
-            file_system.storage_options, url.removeprefix("s3://"), bool(listing_extent)
+            file_system.storage_options, url.removeprefix("s3://"), listing_extent not in ("", _INFO_EXTENT)
         )
         if version is not None:
             file_system.dircache.clear()  # Another instance may have made the writes.
             return version
-    kind = NoteKind.URL_LISTING if listing_extent and is_s3 else NoteKind.URL
+    kind = NoteKind.URL_LISTING if listing_extent else NoteKind.URL
     subject = make_url_subject(url, file_system.storage_options, listing_extent)
     versions = state.url_versions
     if (kind, subject) not in versions:
-        # A listing cached by earlier work may be older than the version that is recorded now.
-        file_system.dircache.clear()
         try:
             versions[kind, subject] = version = fetch_version(subject, bool(listing_extent))
             add_note(kind, subject, version)
@@ -281,6 +342,10 @@ def _record_version(file_system: Any, path: str, listing_extent: str = "") -> st
             if is_s3:  # The check has the read's credentials, so the read fails too.
                 add_note(NoteKind.FAILED_URL, subject)
             mark_volatile(str(error), VolatileKind.EXTERNAL_ACCESS)
+    # A cached listing may be older than the version, and each instance has its own cache.
+    if (instance_key := (kind, f"{subject}\n{id(file_system)}")) not in versions:
+        file_system.dircache.clear()
+        versions[instance_key] = None
     return versions[kind, subject]
 
 

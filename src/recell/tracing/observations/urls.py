@@ -3,6 +3,7 @@
 The subject of an S3 URL has up to three lines: the URL, its non-secret options and, for a listing, its
 extent. The extent is "ls", or the arguments of `find`. A listing is checked by repeating it with the same
 extent. The subject of an output is a listing with one of the WRITTEN extents, which compares ETags.
+An extent that starts with DETAILS_PREFIX has a method and its arguments, and compares the whole reply.
 """
 
 import contextlib
@@ -27,6 +28,7 @@ ABSENT_STATUSES = (404, 410)
 EMPTY_LISTING_VERSION = hash_parts(b"[]").hex()
 CREDENTIAL = re.compile(r"//[^/]*@|[?&][^=&]*(token|key|sig|secret|passw|auth|credential)", re.IGNORECASE)
 DELIMITED_EXTENT = "ls"
+DETAILS_PREFIX = "details "
 WRITTEN_OBJECT_EXTENT = "written object"
 WRITTEN_PREFIX_EXTENT = "written prefix"
 HTTP_PREFIXES = ("http://", "https://")
@@ -47,7 +49,7 @@ class VersionUnavailableError(RecellError):
 
 
 class UnverifiableResponseError(VersionUnavailableError):
-    """An HTTP server answers with a temporary error or without a strong ETag, so the object is not absent."""
+    """A server answers with a temporary error or without a strong ETag, so the object is not absent."""
 
 
 def account_network() -> contextlib.AbstractContextManager[None]:
@@ -81,6 +83,11 @@ def get_url(subject: str) -> str:
 
 def is_output_subject(subject: str) -> bool:
     return subject.endswith((f"\n{WRITTEN_OBJECT_EXTENT}", f"\n{WRITTEN_PREFIX_EXTENT}"))
+
+
+def make_details_extent(method_name: str, arguments: Mapping[str, Any]) -> str:
+    """Return the extent that covers every field in the reply of the fsspec method `method_name`."""
+    return DETAILS_PREFIX + json.dumps([method_name, arguments], sort_keys=True)
 
 
 def hash_etags(etags: Mapping[str, str]) -> str:
@@ -141,6 +148,12 @@ def _select_public_options(options: Mapping[str, Any]) -> dict[str, Any]:
     return {name: options[name] for name in PUBLIC_STORAGE_OPTIONS if options.get(name)}
 
 
+def _require_strong_etag(etag: str) -> str:
+    if not etag.strip('" ') or etag.startswith("W/"):
+        raise UnverifiableResponseError("the server sends no strong ETag")
+    return etag
+
+
 def _fetch_http_version(url: str, method: str = "HEAD") -> str:
     """Return the ETag and, after a redirect, the final URL: an ETag identifies a version of one resource."""
     import urllib.error
@@ -162,8 +175,7 @@ def _fetch_http_version(url: str, method: str = "HEAD") -> str:
         if error.code in (408, 429) or error.code >= 500:
             raise UnverifiableResponseError(str(error)) from error
         raise
-    if not etag or etag.startswith("W/"):
-        raise UnverifiableResponseError("the server sends no strong ETag")
+    _require_strong_etag(etag)
     if final_url == request.full_url:
         return etag
     # The query of a signed URL is secret, and differs in each redirect.
@@ -199,7 +211,13 @@ def _fetch_s3_version(url: str, encoded_options: str, is_listing: bool) -> str:
         with contextlib.suppress(FileNotFoundError):
             is_prefix = extent == WRITTEN_PREFIX_EXTENT
             entries = file_system.find(url, detail=True).values() if is_prefix else [file_system.info(url)]
-        return hash_etags({item["name"]: item["ETag"] for item in entries if item["type"] == "file"})
+        files = (item for item in entries if item["type"] == "file")
+        return hash_etags({item["name"]: _require_strong_etag(item["ETag"]) for item in files})
+    if extent.startswith(DETAILS_PREFIX):
+        method_name, arguments = json.loads(extent.removeprefix(DETAILS_PREFIX))
+        method = {"info": file_system.info, "ls": file_system.ls, "find": file_system.find}[method_name]
+        reply = method(url, **arguments) or []  # An empty one has EMPTY_LISTING_VERSION.
+        return hash_parts(json.dumps(reply, sort_keys=True, default=str).encode()).hex()
     if is_listing:
         if extent == DELIMITED_EXTENT:
             entries = file_system.ls(url, detail=True)
@@ -208,4 +226,4 @@ def _fetch_s3_version(url: str, encoded_options: str, is_listing: bool) -> str:
         sizes = sorted((item["name"] + "/" * (item["type"] == "directory"), item["size"]) for item in entries)
         return hash_parts(json.dumps(sizes).encode()).hex()
     details = file_system.info(url)
-    return "directory" if details["type"] == "directory" else str(details["ETag"])
+    return "directory" if details["type"] == "directory" else _require_strong_etag(details["ETag"])

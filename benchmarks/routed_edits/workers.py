@@ -6,6 +6,7 @@ replaced: tasks run on the event loop, and their slot then stays occupied for a 
 
 import asyncio
 import os
+import random
 import sys
 import time
 from types import SimpleNamespace
@@ -29,6 +30,8 @@ from recell.server.process_resources import raise_descriptor_limit
 # Seconds, as measured on 400 real workers (journal/time-breakdown.md).
 SETUP_DURATION = 0.015
 TASK_DURATION = 0.001
+# The mean for `tasks.create_season`, which stands for reading a file. Hosts differ in speed by up to 2 times.
+READ_DURATION = 0.2 * random.uniform(2 / 3, 4 / 3)
 
 _FILE_READER = SimpleNamespace(
     load_frames=lambda _, local: (
@@ -83,6 +86,8 @@ class InlineProcess:
             values, keywords = inputs.load_arguments(self._unstarted.pop(0))
             tree = build_tree(serialize(self._function.prepare_call()(*values, **keywords)))
             duration = values[0] if isinstance(values[0], float) else 0.0
+            if isinstance(values[0], int):
+                duration = READ_DURATION * random.uniform(0.5, 1.5)
             if duration:
                 await asyncio.sleep(duration)
             delay += TASK_DURATION

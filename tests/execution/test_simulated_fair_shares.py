@@ -51,7 +51,7 @@ class SharedWorkload(Workload):
             await asyncio.sleep(sum(durations))
             self.slot_seconds[lease.user] += sum(durations)
             slots.remove_lease(token)
-            if lease.is_extra:
+            if lease.is_extra and not lease.is_last_extra:
                 links.offer_extra_slot_again(queue)
             results = [TaskResult(task_id, Entry(b"", b"\0")) for task_id in lease.task_ids]
             await links.arbiter.complete_attempts(lease.group_id, 0, results, sum(durations) / len(durations))

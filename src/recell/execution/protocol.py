@@ -278,6 +278,7 @@ class Lease(msgspec.Struct, array_like=True):
     If it `is_second_attempt`, the lease has one task, whose first attempt has stalled and may still finish.
     `task_cost` is the estimate by which the queue sized it, or 0. It is charged to `user`.
     If it `is_extra`, it answers an ExtraSlotOffer. `source` is that of its first call.
+    After an extra lease that `is_last_extra`, the worker makes no offer until the queue asks for one.
     """
 
     group_id: GroupId
@@ -296,6 +297,7 @@ class Lease(msgspec.Struct, array_like=True):
     is_extra: bool = False
     resources: Resources | None = None
     source: CallSource | None = None
+    is_last_extra: bool = False
 
     def remove_tasks(self, task_ids: set[TaskId]) -> None:
         self.calls = [
@@ -481,7 +483,7 @@ PREEMPT = Method("worker.preempt", None, None)
 REQUEST_EXTRA_SLOT = Method("worker.request_extra_slot", None, None)
 """Says that short work waits. The worker pulls from the sender next, or else may send OFFER_EXTRA_SLOT."""
 GRANT_EXTRA = Method("worker.grant_extra", list[Lease], None)
-"""Answers OFFER_EXTRA_SLOT with at most one lease."""
+"""Answers OFFER_EXTRA_SLOT, which also declines a wake-up, with at most one lease."""
 RECORD_FAULT = Method("worker.record_fault", Fault, None)
 PRELOAD = Method("worker.preload", list[str], None)
 GRANT = Method("worker.grant", Grant, None)

@@ -5,6 +5,7 @@ from recell.execution.protocol import GroupId, TaskId
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.records import TaskSet, TaskState, Waiter
 from recell.execution.queue.task_table import TaskTable
+from recell.formats.content import get_size
 from recell.formats.entry import Entry
 
 
@@ -19,6 +20,9 @@ class Delivery:
         """Unless the reporting worker `is_claimant`, its attempt may have begun before any waiting call."""
         owner = tasks.owner if is_claimant else None
         node_id = tasks.claimant.info.node_id if owner and tasks.claimant else ""
+        if owner:
+            lane, entries = owner.batch.lane, entries_by_id[next(iter(tasks.ids))]
+            lane.max_result_size = max(lane.max_result_size or 0, get_size(entries[-1].result))
         self._table.set_state(tasks, TaskState.FINISHED)
         is_attributed = False
         for waiter in list(tasks.waiters):

@@ -19,18 +19,21 @@ from recell.execution.protocol import (
     MAX_LEASE_INPUT_SIZE,
     MAX_LEASE_SIZE,
     MESSAGE_SIZE,
+    MIN_CACHED_SIZE,
     ExtraSlotOffer,
     Grant,
     GroupId,
     Lease,
     PullRequest,
+    TaskId,
     measure_message,
 )
 from recell.execution.queue.admission import Admission
+from recell.execution.queue.call_order import find_nearest_calls
 from recell.execution.queue.health import WorkerHealth
 from recell.execution.queue.outbox import Outbox
 from recell.execution.queue.races import Races
-from recell.execution.queue.records import Backlog, Lane, TaskState, WorkerRecord
+from recell.execution.queue.records import Backlog, Lane, TaskState, Waiter, WorkerRecord
 from recell.execution.queue.short_work import ShortWork
 from recell.execution.queue.task_costs import TaskCosts
 from recell.execution.queue.task_table import TaskTable
@@ -54,6 +57,10 @@ CACHE_READ_RATE = 2e9
 MIN_RESERVATION_DURATION = 0.15
 # All store nodes would send the inputs of a proxied lane. It waits this long rather than saturate them.
 PROXIED_RESERVATION_DURATION = 2.0
+# Its holders have dozens of calls each, and dividing those costs several leases, downloads and
+# announcements. A holder that has not refused them gets this many seconds, and leases of this duration.
+MIN_PROXIED_RESERVATION_DURATION = 0.5
+MAX_PROXIED_LEASE_DURATION = 0.25
 # Workers with calls of their own may take this many bytes a second of absent holders' inputs from a queue,
 # and any calls that take this many times as long as their transfer. A holder is absent if it has not pulled
 # for this many seconds. Any other holder will come for its calls as soon as the taker would have run its own.
@@ -63,6 +70,8 @@ HOLDER_ABSENCE_DURATION = 2.0
 MIN_LONG_TASK_COST = 5 * LEASE_DURATION
 # A queue asks at most this many random workers for an extra slot at a time.
 MAX_EXTRA_SLOT_REQUEST_COUNT = 8
+# With fewer workers, a later map has few leases wherever its inputs are, so calls are leased in order.
+MIN_REORDERING_WORKER_COUNT = 16
 
 
 class Dispatcher:
@@ -139,13 +148,23 @@ class Dispatcher:
         # `min_depth` bounds the blocked parents of regular slots. Extra slots have a bound of their own.
         worker.silent_time, worker.min_depth, self._free_size = 0.0, 0, MESSAGE_SIZE
         worker.pull_time = self._time
+        for item in self._lanes:
+            if worker in item.backlogs and not offer.accepts_lease(item.charged_user, item.depth):
+                item.backlogs[worker].is_refused = True
         self._limit_transfers(worker, offer.has_other_requests, self.short_work.list_lanes())
         if lane := self.short_work.find_lane(worker, offer):
             leases.append(self._create_lease(lane, worker, LEASE_DURATION))
             leases[0].is_extra = True
+            # A proxy wakes every holder of a new map. Other queues rely on the repeated offers.
+            leases[0].is_last_extra = lane.is_proxied and not any(
+                item.open_count or item.repeats or worker in item.backlogs
+                for item in self.short_work.list_lanes()
+            )
             self._counters["extra_leases_total"] += 1
         worker.min_depth, worker.oversized_lanes = min_depth, oversized_lanes
         worker.accepts_transfers = True
+        if worker.has_unanswered_wake:
+            self.decline_wake(peer)
         return leases
 
     def decline_wake(self, peer: Hashable) -> None:
@@ -247,10 +266,11 @@ class Dispatcher:
         for backlog in backlogs:
             if (holder := backlog.holder) is None or not backlog.count:
                 continue
-            task_cost = known_cost or max(backlog.wait_time - MIN_RESERVATION_DURATION, 0.0)
+            min_wait = get_min_reservation_duration(lane, backlog)
+            task_cost = known_cost or max(backlog.wait_time - min_wait, 0.0)
             # The holder has about as many calls in each of the lane's other queues.
             remaining_time = (backlog.count - 1) * queue_count * task_cost / holder.info.slot_count
-            is_late = backlog.wait_time + remaining_time > max_wait
+            is_late = backlog.wait_time + remaining_time > max(max_wait, min_wait)
             is_open = is_late or holder.is_lost or not holder.accepts_lane(lane)
             if is_open or backlog in lane.open_backlogs:
                 lane.set_open(backlog, is_open)
@@ -259,7 +279,7 @@ class Dispatcher:
         duration = lane.held_size / TRANSFER_RATE
         if lane.is_proxied:
             duration = max(duration / self._queue_count, min(duration, PROXIED_RESERVATION_DURATION))
-        return max(duration, MIN_RESERVATION_DURATION)
+        return duration
 
     def _count_queues(self, lane: Lane) -> int:
         return 1 if lane.is_proxied else self._queue_count
@@ -302,7 +322,8 @@ class Dispatcher:
         if is_local and backlog.holder:  # Its slots are not shared with the other backlogs.
             share_count = backlog.count * self._count_queues(lane) / backlog.holder.info.slot_count
         share_duration = math.ceil(share_count) * task_cost
-        duration = min(max(share_duration, MIN_LEASE_DURATION), LEASE_DURATION)
+        limit = MAX_PROXIED_LEASE_DURATION if is_local and lane.is_proxied else LEASE_DURATION
+        duration = min(max(share_duration, MIN_LEASE_DURATION), limit)
         if self._table.queued_count - lane.queued_count < slot_count:
             balanced_count = lane.queued_count - IMBALANCE_DEVIATION_COUNT * math.sqrt(lane.submitted_count)
             long_duration = balanced_count / slot_count * task_cost / LONG_LEASE_COUNT
@@ -331,6 +352,20 @@ class Dispatcher:
         lease.source = owner.batch.source
         return [lease]
 
+    def _choose_calls(
+        self, lane: Lane, backlog: Backlog, worker: WorkerRecord, max_count: int
+    ) -> tuple[Waiter, list[TaskId]]:
+        """Take the oldest calls, unless they belong to a large map whose results workers may cache."""
+        if (
+            backlog is lane.backlogs.get(None)
+            and (lane.max_result_size is None or lane.max_result_size >= MIN_CACHED_SIZE)
+            and len(self._workers) >= MIN_REORDERING_WORKER_COUNT
+            and lane.submitted_count > PROBING_BACKLOG * self._get_slot_share(lane)
+        ):
+            return find_nearest_calls(backlog, self._workers.get_fraction(worker), max_count)
+        waiter = next(iter(backlog.waiters))
+        return waiter, list(itertools.islice(waiter.calls, max_count))
+
     def _create_lease(self, lane: Lane, worker: WorkerRecord, max_duration: float) -> Lease:
         group, backlog = lane.group, lane.find_backlog(worker)
         assert backlog is not None
@@ -339,18 +374,18 @@ class Dispatcher:
         lease = _create_empty_lease(lane, worker)
         lease.task_cost, claims = self._get_cost(lane) or 0.0, []
         while backlog.waiters and len(lease.calls) < size and self._free_size > 0:
-            waiter = next(iter(backlog.waiters))
+            waiter, task_ids = self._choose_calls(lane, backlog, worker, size - len(lease.calls))
             if waiter.tasks.lost_worker_count >= ISOLATION_LOST_WORKER_COUNT:
                 if lease.calls:
                     break
                 size = 1
             call_count = 0
-            for call in itertools.islice(waiter.calls.values(), size - len(lease.calls)):
+            for call in map(waiter.calls.__getitem__, task_ids[:size]):
                 call_count += 1
                 self._free_size -= measure_message(call)  # Small results are arguments inline.
                 if self._free_size <= 0:
                     break
-            owner = self._table.split_waiter(waiter, call_count)
+            owner = self._table.split_waiter(waiter, task_ids[:call_count])
             self._table.set_state(owner.tasks, TaskState.CLAIMED, worker)
             owner.tasks.begin_attempt(owner)
             claims.append(owner.tasks)
@@ -374,6 +409,11 @@ class Dispatcher:
         self._counters["proxied_leases_total"] += lane.is_proxied
         self._counters["claims_total"] += len(lease.calls)
         return lease
+
+
+def get_min_reservation_duration(lane: Lane, backlog: Backlog) -> float:
+    is_extended = lane.is_proxied and not backlog.is_refused
+    return MIN_PROXIED_RESERVATION_DURATION if is_extended else MIN_RESERVATION_DURATION
 
 
 def _has_local_work(worker: WorkerRecord, lanes: Iterable[Lane]) -> bool:

@@ -48,7 +48,7 @@ class Backlog(msgspec.Struct, eq=False):
     """The `count` QUEUED calls of a lane whose inputs `holder` caches, oldest first.
 
     `wait_time` is the time since the holder last took any of them. `is_rerouted` means that other
-    holders have been considered for them.
+    holders have been considered for them. It `is_refused` once the holder's ExtraSlotOffer has excluded them.
     """
 
     holder: "WorkerRecord | None"
@@ -57,6 +57,7 @@ class Backlog(msgspec.Struct, eq=False):
     wait_time: float = 0.0
     is_announced: bool = False
     is_rerouted: bool = False
+    is_refused: bool = False
 
 
 class Lane(msgspec.Struct, eq=False):
@@ -78,6 +79,7 @@ class Lane(msgspec.Struct, eq=False):
     had each of the `reproduced_errors` on one task. `running_time` is the age of the oldest running lease.
     `idle_time` has passed since the last lease began. After an eviction, the lane `needs_regular_slots`.
     `reserving_workers` save resources for it. `job_endings` say why jobs of `worker_ids` ended abnormally.
+    `position_count` estimates the calls that all queues have received. `max_result_size` is in bytes.
     """
 
     user: str
@@ -112,6 +114,8 @@ class Lane(msgspec.Struct, eq=False):
     idle_time: float = 0.0
     reserving_workers: "set[WorkerRecord]" = set()
     job_endings: list[str] = []
+    position_count: int = 0
+    max_result_size: int | None = None
 
     @property
     def has_few_suspects(self) -> bool:
@@ -185,7 +189,10 @@ class Lane(msgspec.Struct, eq=False):
 
 
 class Batch(msgspec.Struct, eq=False):
-    """The unanswered calls of one CallBatch. If they are nested, `parent_attempt_id` submitted them."""
+    """The unanswered calls of one CallBatch. If they are nested, `parent_attempt_id` submitted them.
+
+    `call_ids` estimates the range of their ids. An id plus `offset` is the call's position in `lane`.
+    """
 
     client: Hashable
     id: int
@@ -197,6 +204,16 @@ class Batch(msgspec.Struct, eq=False):
     parent_attempt_id: bytes = b""
     source: CallSource | None = None
     submission_time: float = 0.0  # Unix time, for profiles.
+    call_ids: range = range(0)
+    offset: int = 0
+
+    def assign_positions(self, calls: list[Call]) -> None:
+        """Append `calls` to the positions of `lane`. The other queues have the ids between and around."""
+        first_id, last_id = sorted((calls[0].id, calls[-1].id))
+        margin = (last_id - first_id) // len(calls) // 2
+        self.call_ids = range(first_id - margin, last_id + margin + 1)
+        self.offset = self.lane.position_count - self.call_ids.start
+        self.lane.position_count += self.call_ids.stop - self.call_ids.start
 
 
 class Waiter(msgspec.Struct, eq=False):

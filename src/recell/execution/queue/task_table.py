@@ -1,7 +1,7 @@
 """The unfinished tasks of a queue, kept in sets so that one step moves a whole batch or lease."""
 
 import itertools
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -51,11 +51,11 @@ class TaskTable:
                 selections.setdefault(tasks, {}).update(dict.fromkeys(ids))
         return [self._split_tasks(tasks, ids) for tasks, ids in selections.items()]
 
-    def split_waiter(self, waiter: Waiter, max_count: int) -> Waiter:
-        """Return a waiter for at most `max_count` of the calls of `waiter`, the oldest."""
-        if len(waiter.calls) <= max_count:
+    def split_waiter(self, waiter: Waiter, task_ids: Sequence[TaskId]) -> Waiter:
+        """Return a waiter for just the calls of `waiter` that have `task_ids`."""
+        if len(waiter.calls) == len(task_ids):
             return waiter
-        part = self._split_tasks(waiter.tasks, dict.fromkeys(itertools.islice(waiter.calls, max_count)))
+        part = self._split_tasks(waiter.tasks, dict.fromkeys(task_ids))
         return dict(zip(waiter.tasks.waiters, part.waiters, strict=True))[waiter]
 
     def set_state(self, tasks: TaskSet, state: TaskState, claimant: WorkerRecord | None = None) -> None:
@@ -84,6 +84,8 @@ class TaskTable:
         claimant.claims[tasks] = None
 
     def add_waiter(self, batch: Batch, tasks: TaskSet, calls: dict[TaskId, Call]) -> None:
+        if not batch.call_ids:
+            batch.assign_positions(list(calls.values()))
         self.call_count += len(calls)
         self._count_calls(_link_waiter(batch, tasks, calls))
         tasks.restore_owner()

@@ -1,6 +1,7 @@
 """The workers that are registered with a task queue."""
 
 import random
+import zlib
 from collections import OrderedDict
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator
 
@@ -49,6 +50,19 @@ class WorkerRegistry:
         workers = sorted(self, key=lambda worker: worker.info.node_id)
         return [worker for worker in workers for _ in range(worker.info.slot_count)]
 
+    @cached_property
+    def _fractions(self) -> dict[WorkerRecord, float]:
+        # Ordered by a hash, so that a slow machine's workers have fast neighbours.
+        slots = sorted(self._slots, key=lambda worker: zlib.crc32(worker.info.node_id.encode()))
+        return {
+            worker: (index + 1 - worker.info.slot_count / 2) / len(slots)
+            for index, worker in enumerate(slots)
+        }
+
+    def get_fraction(self, worker: WorkerRecord) -> float:
+        """Return the middle of the slots of `worker`, from 0 to 1, in an order that all queues share."""
+        return self._fractions.get(worker, 0.0)
+
     def choose_worker(self, affinity_hash: int) -> WorkerRecord | None:
         """Return the worker that every queue with the same workers chooses for `affinity_hash`."""
         return self._slots[affinity_hash % len(self._slots)] if self._slots else None
@@ -65,8 +79,7 @@ class WorkerRegistry:
             return
         self._workers[peer] = WorkerRecord(peer, replace(info, environment={}), environment)
         self._workers[peer].remaining_time = info.remaining_time
-        self.slot_count += info.slot_count
-        vars(self).pop("_slots", None)
+        self._add_slots(info.slot_count)
 
     def update_condition(self, peer: Hashable, condition: WorkerCondition) -> None:
         if worker := self.get(peer):
@@ -86,8 +99,7 @@ class WorkerRegistry:
         worker.is_lost = True
         self.quarantined.discard(worker)
         self.unpark_worker(worker)
-        self.slot_count -= worker.info.slot_count
-        vars(self).pop("_slots", None)
+        self._add_slots(-worker.info.slot_count)
 
     def park_worker(self, worker: WorkerRecord) -> None:
         parked = self._parked_home if self.is_home(worker.info.node_id) else self._parked_others
@@ -198,6 +210,11 @@ class WorkerRegistry:
             f"No worker has the environment of {lane.group.name}. On {closest.info.node_id}, {differences}",
             True,
         )
+
+    def _add_slots(self, count: int) -> None:
+        self.slot_count += count
+        vars(self).pop("_slots", None)
+        vars(self).pop("_fractions", None)
 
     def _wake_random_workers(
         self, parked: dict[WorkerRecord, None], lane: Lane, count: int

@@ -239,7 +239,8 @@ class QueueLinks:
             self._with_short_work[connection] = None  # A proxy wakes every holder, whether busy or not.
         self._listener.on_preemption()
         self._listener.on_change()
-        if connection in self._with_work:
+        has_offered = is_urgent and connection not in self._with_short_work
+        if connection in self._with_work and not has_offered:
             connection.notify(protocol.PULL, protocol.PullRequest(lease_count=0))
 
     def _handle_preemption(self, request: None, connection: Connection) -> None:
@@ -254,6 +255,8 @@ class QueueLinks:
             self._reservations.record_grant(connection, grant)
         if grant.has_more:
             self._with_work[connection] = replace(grant, leases=[])
+        elif connection not in self._with_work and not (self._min_depth or grant.has_oversized_tasks):
+            self._with_short_work.pop(connection, None)  # It has nothing for an extra slot either.
         self._accept_leases(grant.leases, connection)
 
     def _handle_extra_slot_request(self, request: None, connection: Connection) -> None:

@@ -326,6 +326,7 @@ class Worker:
         task.add_done_callback(lambda _: self._remove_run(run))
         if lease.is_extra:
             self._background.start_task(self._watch_extra_lease(run))
+        if lease.is_extra and not lease.is_last_extra:
             task.add_done_callback(lambda _: self._links.offer_extra_slot_again(queue))
 
     def _remove_run(self, run: LeaseRun) -> None:

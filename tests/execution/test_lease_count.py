@@ -1,0 +1,96 @@
+"""The number of leases and messages that a map over a slice of an earlier map's results needs."""
+
+import asyncio
+import random
+from collections import Counter
+
+import pytest
+
+from recell.execution import protocol
+from recell.execution.messages import Call
+from recell.execution.protocol import MIN_CACHED_SIZE, TaskResult
+from recell.execution.queue.dispatcher import MAX_EXTRA_SLOT_REQUEST_COUNT, MIN_REORDERING_WORKER_COUNT
+from recell.formats.content import make_stored_content
+from recell.formats.entry import Entry
+from tests.execution.test_simulated_fair_shares import SharedWorkload
+from tests.execution.test_task_queue import QueueDriver, create_key
+from tests.support.simulation.loop import simulated, wait_until
+
+CALLS_PER_WORKER = 64
+NODE_IDS = [f"worker-{index}" for index in range(2 * MIN_REORDERING_WORKER_COUNT)]
+CALL_COUNT = CALLS_PER_WORKER * len(NODE_IDS)
+
+
+def create_queues(queue_count, batch_count):
+    """Divide a map among the queues at random. Each queue's workers register in a different order."""
+    generator, drivers = random.Random(0), [QueueDriver() for _ in range(queue_count)]
+    group = protocol.EncodedGroup(b"group", "f", {}, 0, True, b"data")
+    for driver in drivers:
+        driver.queue.add_client("alice")
+        for node_id in generator.sample(NODE_IDS, len(NODE_IDS)):
+            driver.queue.add_worker(node_id, protocol.WorkerInfo(node_id, 1, {}))
+    for batch_id in range(batch_count):
+        first_id, length = generator.getrandbits(62), CALL_COUNT // batch_count
+        calls = {driver: [] for driver in drivers}
+        for index in range(length):
+            call = Call(create_key(batch_id * length + index), [], id=first_id + index)
+            calls[generator.choice(drivers)].append(call)
+        for driver in drivers:
+            batch = protocol.CallBatch(batch_id, group.id, first_id, calls[driver])
+            driver.queue.submit_batch("alice", "alice", group, batch, 1)
+            driver.answer_lookups()
+    return drivers
+
+
+def run_map(drivers, result_size):
+    """Let the workers pull one task at a time from each queue in turn. Return (index, node id) pairs."""
+    entry, executions = Entry(b"", make_stored_content(bytes(32), result_size)), []
+    while any(driver.queue.table.queued_count for driver in drivers):
+        for queue in [driver.queue for driver in drivers]:
+            for node_id in NODE_IDS:
+                request = protocol.PullRequest(1, len(drivers))
+                for lease in queue.dispatcher.grant_leases(node_id, request).leases:
+                    [task_id] = lease.task_ids
+                    executions.append((int.from_bytes(task_id), node_id))
+                    completion = protocol.create_completion(b"group", 1, [TaskResult(task_id, entry)])
+                    queue.complete_tasks(node_id, completion, [[entry]])
+    return executions
+
+
+def test_slice_of_a_map_with_large_results_has_few_holders():
+    executions = sorted(run_map(create_queues(queue_count=4, batch_count=4), MIN_CACHED_SIZE))
+    assert [index for index, _ in executions] == list(range(CALL_COUNT))
+    holder_counts = [
+        len({node_id for _, node_id in executions[start : start + CALLS_PER_WORKER]})
+        for start in range(0, CALL_COUNT, CALLS_PER_WORKER)
+    ]
+    assert sum(holder_counts) / len(holder_counts) < len(NODE_IDS) / 4
+
+
+def test_map_with_small_results_is_leased_in_order_after_its_first_result():
+    indexes = [index for index, _ in run_map(create_queues(queue_count=1, batch_count=4), 1000)]
+    assert len(indexes) == CALL_COUNT
+    assert indexes[1:] == sorted(indexes[1:])
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+@simulated
+async def test_holder_sends_one_request_and_one_report_for_a_proxied_map(is_busy):
+    workload, worker_count = SharedWorkload(0, store_count=4), 20
+    inputs = [make_stored_content(index.to_bytes(32), 4 * MIN_CACHED_SIZE) for index in range(worker_count)]
+    workload.cached_contents = {f"worker-{index}": [content] for index, content in enumerate(inputs)}
+
+    def count_requests():
+        return sum((node.server.request_counts for node in workload.cluster.nodes.values()), Counter())
+
+    async with workload.run_workers(worker_count):
+        if is_busy:
+            await workload.submit_map("alice", worker_count, 60.0)
+        await asyncio.sleep(3)
+        initial_counts = count_requests()
+        submission = await workload.submit_map("bob", worker_count, 0.005, inputs)
+        await wait_until(lambda: not submission.pending_count)
+        counts = count_requests() - initial_counts
+    request_count = counts[protocol.PULL.name] + counts[protocol.OFFER_EXTRA_SLOT.name]
+    assert request_count <= worker_count + is_busy * MAX_EXTRA_SLOT_REQUEST_COUNT
+    assert counts[protocol.COMPLETE.name] == worker_count

@@ -10,6 +10,7 @@ from recell.execution import protocol
 from recell.execution.messages import Call
 from recell.execution.protocol import MIN_CACHED_SIZE, TaskResult
 from recell.execution.queue.dispatcher import MAX_EXTRA_SLOT_REQUEST_COUNT, MIN_REORDERING_WORKER_COUNT
+from recell.execution.queue.locality import CALLS_PER_STRAY_CALL, MAX_STRAY_INPUT_SIZE
 from recell.formats.content import make_stored_content
 from recell.formats.entry import Entry
 from tests.execution.test_simulated_fair_shares import SharedWorkload
@@ -94,3 +95,40 @@ async def test_holder_sends_one_request_and_one_report_for_a_proxied_map(is_busy
     request_count = counts[protocol.PULL.name] + counts[protocol.OFFER_EXTRA_SLOT.name]
     assert request_count <= worker_count + is_busy * MAX_EXTRA_SLOT_REQUEST_COUNT
     assert counts[protocol.COMPLETE.name] == worker_count
+
+
+def count_calls_by_holder(cached_indexes, input_size=MIN_CACHED_SIZE):
+    """Submit a proxied map over the inputs that `cached_indexes` lists for each of NODE_IDS."""
+    driver, call_count = QueueDriver(), max(map(max, cached_indexes)) + 1
+    inputs = [make_stored_content(index.to_bytes(32), input_size) for index in range(call_count)]
+    for node_id in NODE_IDS:
+        driver.queue.add_worker(node_id, protocol.WorkerInfo(node_id, 1, {}))
+    for node_id, indexes in zip(NODE_IDS, cached_indexes, strict=False):
+        driver.queue.update_cache(node_id, protocol.CacheUpdate([inputs[index] for index in indexes], []))
+    driver.submit_calls("alice", range(call_count), arguments=inputs, is_proxied=True)
+    driver.queue.finish_lookup(driver.queue.take_outbox().proxied_lookup, [[]] * call_count)
+    [lane] = driver.queue.lanes
+    counts = {NODE_IDS.index(holder.peer): backlog.count for holder, backlog in lane.backlogs.items()}
+    assert sorted(Counter(driver.queue.caches.find_holders(inputs)).values()) == sorted(counts.values())
+    return counts
+
+
+def test_proxy_prefers_the_holder_of_most_inputs():
+    assert count_calls_by_holder([range(5), range(40), range(20, 30)]) == {1: 40}
+
+
+def test_stray_calls_join_the_holder_of_their_neighbours():
+    assert count_calls_by_holder([[0], range(1, 21), [21, 43], range(22, 43)]) == {1: 22, 3: 22}
+
+
+def test_stray_calls_with_large_inputs_stay_with_their_holder():
+    assert count_calls_by_holder([range(20), [20]], 2 * MAX_STRAY_INPUT_SIZE) == {0: 20, 1: 1}
+
+
+def test_holder_receives_a_bounded_number_of_stray_calls():
+    counts = count_calls_by_holder([range(20), *([index] for index in range(20, 40))])
+    assert counts[0] == 20 + 20 // CALLS_PER_STRAY_CALL
+
+
+def test_no_call_moves_between_holders_of_scattered_inputs():
+    assert count_calls_by_holder([range(index, 60, 30) for index in range(30)]) == dict.fromkeys(range(30), 2)

@@ -9,7 +9,7 @@ that has lost a content reads it from the store (journal/worker-caches.md).
 import itertools
 import random
 from collections import Counter, OrderedDict
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Sequence
 
 import msgspec
 
@@ -24,6 +24,13 @@ from recell.formats.content import Content, get_size
 MAX_CONTENT_COUNT = 1_000_000
 # A content that more workers hold is cheap to send to one more, because the earlier readers serve it.
 MAX_HOLDER_COUNT = 4
+# A proxy grants no lease for so few calls and bytes if the holder of neighbouring calls has many. That
+# worker downloads their inputs once, and holds them for later maps.
+MAX_STRAY_CALL_COUNT = 3
+MAX_STRAY_INPUT_SIZE = 2**20
+# A holder with this many calls takes one stray call for each CALLS_PER_STRAY_CALL of its own.
+MIN_RECEIVER_CALL_COUNT = 16
+CALLS_PER_STRAY_CALL = 4
 
 
 class Route(msgspec.Struct):
@@ -56,23 +63,22 @@ class CacheDirectory:
             else:
                 self._holders.pop(content, None)
 
-    def find_holders(self, contents: Iterable[Content]) -> list[int]:
-        """Number the earliest holders of `contents` consecutively, in the order of their first content."""
+    def find_holders(self, contents: Sequence[Content]) -> list[int]:
+        """Number the `_assign_holders` of `contents` consecutively, in the order of their first content."""
         numbers: dict[WorkerRecord, int] = {}
         return [
-            numbers.setdefault(holders[-1], len(numbers))
-            if holders and not holders[-1].is_lost
-            else NO_HOLDER
-            for holders in map(self._holders.get, contents)
+            numbers.setdefault(holder, len(numbers)) if holder else NO_HOLDER
+            for holder in self._assign_holders(contents)
         ]
 
     def route_calls(
-        self, calls: dict[TaskId, Call], workers: WorkerRegistry
+        self, calls: dict[TaskId, Call], workers: WorkerRegistry, minimizes_holders: bool = False
     ) -> dict[WorkerRecord | None, Route]:
         """Group the `calls` that have large inputs by the worker that holds most of their bytes, if any.
 
         A worker fetches an input once for all its tasks, so the calls that share an input share its size.
         A call with no such input goes by its affinity, if it has one.
+        If it `minimizes_holders`, the calls with a single input of their own go by `_assign_holders`.
         """
         inputs = {
             task_id: large_contents
@@ -82,10 +88,18 @@ class CacheDirectory:
         }
         use_counts = Counter(itertools.chain.from_iterable(inputs.values()))
         routes: dict[WorkerRecord | None, Route] = {}
+        sole_inputs = [
+            contents[0]
+            for contents in (inputs.values() if minimizes_holders else ())
+            if len(contents) == use_counts[contents[0]] == 1
+        ]
+        assigned_holders = dict(zip(sole_inputs, self._assign_holders(sole_inputs), strict=True))
         for task_id, contents in inputs.items():
-            holder: WorkerRecord | None
-            holders = self._holders.get(contents[0], ())
-            if len(contents) == len(holders) == 1 and not holders[0].is_lost:  # The common case of a map.
+            if holder := assigned_holders.get(contents[0]):
+                input_size = held_size = get_size(contents[0])
+            elif len(contents) == len(holders := self._holders.get(contents[0], ())) == 1 and (
+                not holders[0].is_lost
+            ):
                 holder = holders[0]
                 input_size = held_size = get_size(contents[0]) // use_counts[contents[0]]
             else:
@@ -109,6 +123,20 @@ class CacheDirectory:
                 route.held_size += call.affinity[1]
         return routes
 
+    def _assign_holders(self, contents: Sequence[Content]) -> list[WorkerRecord | None]:
+        """Return a worker for each of `contents`, which are in the order of a map, and few workers in all."""
+        holder_lists = [self._holders.get(content, ()) for content in contents]
+        counts = Counter(itertools.chain.from_iterable(holder_lists))
+        for holder in [holder for holder in counts if holder.is_lost]:
+            del counts[holder]
+        best_holders = {
+            holders: max(filter(counts.get, reversed(holders)), key=counts.__getitem__, default=None)
+            for holders in dict.fromkeys(holder_lists)
+        }
+        assigned = list(map(best_holders.__getitem__, holder_lists))
+        _reassign_stray_calls(assigned, contents)
+        return assigned
+
     def _choose_holder(
         self, sizes: dict[Content, int], workers: WorkerRegistry, chosen: Container[WorkerRecord | None]
     ) -> tuple[WorkerRecord | None, int]:
@@ -128,3 +156,26 @@ class CacheDirectory:
 
     def _list_other_holders(self, content: Content, worker: WorkerRecord | None) -> list[WorkerRecord]:
         return [item for item in self._holders.get(content, ()) if item is not worker and not item.is_lost]
+
+
+def _reassign_stray_calls(holders: list[WorkerRecord | None], contents: Sequence[Content]) -> None:
+    """Replace each of `holders` that has few of `contents` by the preceding one that has many."""
+    counts = Counter(filter(None, holders))
+    capacities = {
+        holder: count // CALLS_PER_STRAY_CALL
+        for holder, count in counts.items()
+        if count >= MIN_RECEIVER_CALL_COUNT
+    }
+    if (receiver := next(iter(capacities), None)) is None:
+        return
+    for index, holder in enumerate(holders):
+        if holder in capacities:
+            receiver = holder
+        elif (
+            holder
+            and counts[holder] <= MAX_STRAY_CALL_COUNT
+            and capacities[receiver]
+            and get_size(contents[index]) <= MAX_STRAY_INPUT_SIZE
+        ):
+            capacities[receiver] -= 1
+            holders[index] = receiver

@@ -29,7 +29,7 @@ from recell.execution.protocol import (
     get_unique_task_id,
 )
 from recell.execution.queue.delivery import Delivery
-from recell.execution.queue.dispatcher import MIN_RESERVATION_DURATION, Dispatcher
+from recell.execution.queue.dispatcher import Dispatcher, get_min_reservation_duration
 from recell.execution.queue.health import WorkerHealth
 from recell.execution.queue.job_shapes import JobShapes, choose_retry_memory, explain_lack_of_resources
 from recell.execution.queue.locality import CacheDirectory, Route
@@ -510,10 +510,11 @@ class TaskQueue:
 
     def _enqueue_tasks(self, tasks: TaskSet) -> None:
         tasks.holder, tasks.input_size, tasks.held_size, tasks.exclusion = None, 0, 0, None
-        calls = next(iter(tasks.waiters)).calls
+        waiter = next(iter(tasks.waiters))
+        calls, is_proxied = waiter.calls, waiter.batch.lane.is_proxied
         if tasks.failed_attempts or any(map(_get_avoided_workers, calls.values())):
             calls = dict(item for item in list(calls.items()) if not self._enqueue_repeat(*item))
-        for holder, route in self.caches.route_calls(calls, self.workers).items():
+        for holder, route in self.caches.route_calls(calls, self.workers, is_proxied).items():
             self._assign_route(holder, route)
         if tasks.state is _CHECKING:
             self.table.set_state(tasks, _QUEUED)
@@ -558,7 +559,8 @@ class TaskQueue:
         """Move the tasks of holders that have just become overdue to other holders that are idle."""
         calls: dict[TaskId, Call] = {}
         for holder, backlog in lane.backlogs.items():
-            if holder and not backlog.is_rerouted and backlog.wait_time + elapsed > MIN_RESERVATION_DURATION:
+            is_overdue = backlog.wait_time + elapsed > get_min_reservation_duration(lane, backlog)
+            if holder and is_overdue and not backlog.is_rerouted:
                 backlog.is_rerouted = True
                 for waiter in backlog.waiters:
                     calls |= waiter.calls

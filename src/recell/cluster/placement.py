@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from typing import TypeAlias
 
 import msgspec
+import zstandard
 
 NodeId: TypeAlias = str
 # An index key or a blob digest. Both end with a digest, whose first two bytes select the partition.
@@ -13,6 +14,8 @@ ObjectName: TypeAlias = bytes
 BLOBS_ONLY = -1
 
 _PREFIX_BITS = 16
+# A larger map is compressed, so that it fits in one transaction of the coordinator.
+_MAX_UNCOMPRESSED_SIZE = 512 * 1024
 
 
 def get_partition_indexes(names: Iterable[ObjectName], partition_count: int) -> list[int]:
@@ -189,6 +192,16 @@ class Placement(msgspec.Struct, frozen=True):
         }
         boot_ids = {address: self.members[node_id].boot_id for node_id, address in addresses.items()}
         return RoutingTable(self.version, addresses, primaries, readers, backups, boot_ids)
+
+
+def encode_placement(placement: Placement) -> bytes:
+    encoded = msgspec.msgpack.encode(placement)
+    return encoded if len(encoded) <= _MAX_UNCOMPRESSED_SIZE else zstandard.compress(encoded)
+
+
+def decode_placement(encoded: bytes) -> Placement:
+    is_compressed = encoded.startswith(zstandard.FRAME_HEADER)
+    return msgspec.msgpack.decode(zstandard.decompress(encoded) if is_compressed else encoded, type=Placement)
 
 
 def create_placement(partition_count: int, replica_count: int) -> Placement:

@@ -20,7 +20,7 @@ from recell.cluster.catalog_tables import NOTEBOOKS
 from recell.cluster.config import ClusterConfig
 from recell.cluster.coordinator import Coordinator, Snapshot
 from recell.cluster.gc.guard import GC_STATE_KEY, GcState, decode_gc_state
-from recell.cluster.placement import Placement, create_placement
+from recell.cluster.placement import create_placement, decode_placement, encode_placement
 from recell.cluster.private_files import write_private_file
 from recell.cluster.replication.tracker import PLACEMENT_KEY
 from recell.formats.errors import (
@@ -106,7 +106,7 @@ async def save_backup(coordinator: Coordinator, cluster_id: str, path: Path) -> 
     )
     records = {key: snapshot.records[key].value for key in keys if not key.startswith(MARKER_PREFIX)}
     recovery, placement = records.pop(_RECOVERY_KEY, None), records.get(PLACEMENT_KEY)
-    if recovery and placement and msgspec.msgpack.decode(placement, type=Placement).is_restored:
+    if recovery and placement and decode_placement(placement).is_restored:
         vector = msgspec.msgpack.decode(recovery, type=_Recovery).vector
         records[_COMPLETE_VECTOR_KEY] = msgspec.msgpack.encode(vector)
     await _write_backup(path, cluster_id, records, _compute_vector(snapshot))
@@ -233,12 +233,12 @@ async def restore_records(coordinator: Coordinator, config: ClusterConfig, recor
 
 def _encode_restored_placement(config: ClusterConfig, copies: list[bytes | None]) -> bytes:
     newest = max(
-        (msgspec.msgpack.decode(copy, type=Placement) for copy in copies if copy),
+        (decode_placement(copy) for copy in copies if copy),
         key=lambda placement: placement.version,
         default=create_placement(config.partition_count, config.replicas),
     )
     is_node_awaited = {node.id: True for node in config.store_nodes}
-    return msgspec.msgpack.encode(
+    return encode_placement(
         msgspec.structs.replace(newest, is_restored=True, is_node_awaited=is_node_awaited)
     )
 
@@ -372,7 +372,7 @@ class BackupService:
 def _is_node_removed(encoded_placement: bytes | None, node_id: str) -> bool:
     if not encoded_placement:
         return False
-    placement = msgspec.msgpack.decode(encoded_placement, type=Placement)
+    placement = decode_placement(encoded_placement)
     return not placement.is_restored and node_id not in placement.members
 
 

@@ -4,11 +4,9 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 
-import msgspec
-
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.credentials import get_serial
-from recell.cluster.placement import Placement
+from recell.cluster.placement import decode_placement
 from recell.cluster.replication.tracker import PLACEMENT_KEY
 from recell.cluster.store_messages import CHANGE_MEMBER, GET_PLACEMENT, WATCH_ROUTES
 from recell.formats.errors import ClusterUnavailableError
@@ -77,7 +75,7 @@ class RevocationService:
         serials = list(snapshot.select_prefix(REVOCATION_PREFIX))
         self._server.revoke_serials(serials)
         encoded = snapshot.get_value(PLACEMENT_KEY)
-        if not (encoded and msgspec.msgpack.decode(encoded, type=Placement).is_restored):
+        if not (encoded and decode_placement(encoded).is_restored):
             self._is_complete, self._server.check_request = True, None
         return serials
 

@@ -5,10 +5,8 @@ import dataclasses
 from collections.abc import Callable
 from pathlib import Path
 
-import msgspec
-
 from recell.cluster.config import ClusterConfig
-from recell.cluster.placement import Placement
+from recell.cluster.placement import Placement, decode_placement
 from recell.cluster.private_files import write_private_file
 from recell.cluster.replication.tracker import PLACEMENT_KEY, has_saved_placement
 from recell.formats.errors import ClusterError, ClusterUnavailableError
@@ -41,7 +39,7 @@ class StoreStartup:
             )
         await coordinator.verify_coordinator()
         if encoded := (await coordinator.read(PLACEMENT_KEY)).get_value(PLACEMENT_KEY):
-            check_fixed_settings(config, msgspec.msgpack.decode(encoded, type=Placement))
+            check_fixed_settings(config, decode_placement(encoded))
         if self.marker_file is not None and not has_marker:
             with contextlib.suppress(OSError):  # The directory of the node file may be read-only.
                 write_private_file(self.marker_file, "")

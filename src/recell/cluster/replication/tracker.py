@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from recell.cluster.concurrency import Notifier, run_concurrently
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.gc.guard import GC_STATE_KEY, GcGuard, decode_gc_state
-from recell.cluster.placement import Member, NodeId, Placement, Probation
+from recell.cluster.placement import Member, NodeId, Placement, Probation, decode_placement, encode_placement
 from recell.cluster.replication.holdings import Holdings
 from recell.cluster.store_messages import NotPrimaryError
 from recell.formats.errors import ClusterUnavailableError
@@ -23,7 +23,6 @@ _METADATA_NAME = "placement"
 _RETRY_DELAY = 0.1
 
 _logger = logging.getLogger(__name__)
-_decoder = msgspec.msgpack.Decoder(Placement)
 
 
 def has_saved_placement(engine: StorageEngine) -> bool:
@@ -47,7 +46,7 @@ class PlacementTracker:
         self.node_id = node_id
         self.member = member
         saved = storage.engine.get_metadata(_METADATA_NAME)
-        self.placement = _decoder.decode(saved) if saved else initial
+        self.placement = decode_placement(saved) if saved else initial
         self.guard = GcGuard()
         self.is_member = False
         """Whether `placement` lists this boot of the node."""
@@ -128,10 +127,9 @@ class PlacementTracker:
         This begins a GC epoch, so that the stamps that `successor` loses are older than any later session.
         """
         gc_state = replace(self.guard.state, epoch=self.guard.state.epoch + 1, is_placement_epoch=True)
-        encode = msgspec.msgpack.encode
         snapshot = await self._coordinator.transact(
             {PLACEMENT_KEY: self._revision, GC_STATE_KEY: self._gc_revision},
-            {PLACEMENT_KEY: encode(successor), GC_STATE_KEY: encode(gc_state)},
+            {PLACEMENT_KEY: encode_placement(successor), GC_STATE_KEY: msgspec.msgpack.encode(gc_state)},
         )
         await self.refresh()
         return snapshot is not None
@@ -157,11 +155,11 @@ class PlacementTracker:
         while True:
             snapshot = await self._coordinator.read(PLACEMENT_KEY, GC_STATE_KEY)
             encoded, revision = snapshot.get_value(PLACEMENT_KEY), snapshot.get_revision(PLACEMENT_KEY)
-            placement = _decoder.decode(encoded) if encoded else self._initial
+            placement = decode_placement(encoded) if encoded else self._initial
             if placement.version >= self.placement.version:
                 break
             _logger.warning("restoring placement %d, which the coordinator has lost", self.placement.version)
-            restored = msgspec.msgpack.encode(
+            restored = encode_placement(
                 replace(self.placement, is_restored=True, is_node_awaited=placement.is_node_awaited)
             )
             await self._coordinator.transact({PLACEMENT_KEY: revision}, {PLACEMENT_KEY: restored})

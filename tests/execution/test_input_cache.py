@@ -8,11 +8,14 @@ import shutil
 from collections import Counter
 from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 
 from recell.cluster.content_client import ContentClient
 from recell.cluster.store_client import StoreClient
+from recell.execution.child.channel import HEADER_SIZE, LocalContent
 from recell.execution.child.content_files import get_signature, read_frames
+from recell.execution.worker import input_cache
 from recell.execution.worker.disk_cache import DiskCache
 from recell.execution.worker.input_cache import InputCache, describe_input
 from recell.execution.worker.reporter import convert_error
@@ -174,3 +177,33 @@ def test_result_that_the_disk_damages_before_its_upload_is_not_saved(cluster, tm
             assert await store.confirm_blobs(damaged_digests) == damaged_digests
 
     asyncio.run(upload_file())
+
+
+def test_small_inputs_of_a_large_reduction_come_in_bounded_parts(tmp_path, monkeypatch):
+    monkeypatch.setattr(input_cache, "PART_SIZE", 20_000)
+    monkeypatch.setattr(input_cache, "MEMORY_CACHE_SIZE", 30_000)
+    driver = CacheDriver(tmp_path, [200_000, *[999] * 100])
+
+    async def fetch_twice():
+        first = await driver.cache.get_lease_inputs(driver.contents)
+        for content in driver.contents[1:50]:
+            del driver.store[get_digest(content)]
+        assert (await driver.cache.get_lease_inputs(driver.contents))[1] == first[1]
+        return first
+
+    inputs, parts = asyncio.run(fetch_twice())
+    assert len(inputs) < 15 and max(len(part.message) for part in parts) < 20_000
+    for part in parts:
+        inputs |= msgspec.msgpack.decode(part.message[HEADER_SIZE:], type=dict[bytes, LocalContent])
+    assert {content: load_input(item) for content, item in inputs.items()} == driver.expected_frames
+
+
+def test_one_error_names_the_missing_inputs_of_all_parts(tmp_path, monkeypatch):
+    monkeypatch.setattr(input_cache, "PART_SIZE", 20_000)
+    driver = CacheDriver(tmp_path, [999] * 100)
+    lost_digests = set(map(get_digest, driver.contents[::9]))
+    for digest in lost_digests:
+        del driver.store[digest]
+    with pytest.raises(ContentMissingError) as raised:
+        asyncio.run(driver.cache.get_lease_inputs(driver.contents))
+    assert set(raised.value.digests) == lost_digests

@@ -1,5 +1,6 @@
 """The work of one event, and the calls that a queue holds, stay bounded as a job grows."""
 
+import asyncio
 import sys
 
 import pytest
@@ -8,7 +9,9 @@ from recell.execution import protocol
 from recell.execution.messages import Call
 from recell.execution.queue.fair_share import MAX_ACTIVE_LANE_COUNT
 from recell.execution.submission import MAX_UNCLAIMED_INPUT_COUNT, Submission, Window
+from recell.execution.worker.lease_run import INPUTS_PER_STEP, iterate_stored_contents
 from recell.formats.arguments import Composite
+from recell.formats.content import STORED_TAG
 from tests.execution.test_task_queue import ENTRY, QueueDriver, create_key
 
 
@@ -88,3 +91,17 @@ def test_window_limits_the_inputs_of_unclaimed_calls(input_count, expected_count
     for _ in range(3):
         assert sum(len(indexes) for _, indexes in window.admit_calls()) == expected_count
         window.record_progress(started_count=expected_count, finished_count=0)
+
+
+def test_worker_lists_the_inputs_of_a_large_reduction_in_separate_loop_steps():
+    contents = [STORED_TAG + index.to_bytes(40) for index in range(3 * INPUTS_PER_STEP)]
+    events = []
+
+    async def list_contents():
+        async for batch in iterate_stored_contents([Call(b"", [Composite(b"", contents)])]):
+            events.append(batch)
+            asyncio.get_running_loop().call_soon(events.append, None)
+
+    asyncio.run(list_contents())
+    assert events[1::2] == [None] * 4
+    assert [content for batch in events[::2] for content in batch] == contents

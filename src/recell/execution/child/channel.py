@@ -1,5 +1,7 @@
 """The messages between a worker and its fork server and task processes."""
 
+import errno
+import os
 import socket
 from collections.abc import Sequence
 from typing import NamedTuple, TypeAlias
@@ -19,6 +21,8 @@ from recell.formats.volatility import VolatileReason
 from recell.tracing.recording.access_log import AccessLog
 
 HEADER_SIZE = 8
+# The exit code of a task process that could not start for lack of processes, descriptors or memory.
+NO_RESOURCES_EXIT_CODE = os.EX_TEMPFAIL
 DEVICES_VARIABLE = "CUDA_VISIBLE_DEVICES"
 
 _ENCODER = msgspec.msgpack.Encoder()
@@ -45,6 +49,13 @@ def receive_exactly(connection: socket.socket, size: int) -> bytearray:
 
 def receive_message(connection: socket.socket) -> bytearray:
     return receive_exactly(connection, int.from_bytes(receive_exactly(connection, HEADER_SIZE), "little"))
+
+
+def is_resource_shortage(error: BaseException) -> bool:
+    """Return whether `error`, raised while a process starts, can end when others release their resources."""
+    if isinstance(error, OSError):
+        return error.errno in (errno.EAGAIN, errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+    return isinstance(error, MemoryError) or error.args == ("can't start new thread",)
 
 
 class _Message(msgspec.Struct, array_like=True, tag=True):
@@ -113,7 +124,8 @@ class LocalContent(msgspec.Struct, array_like=True, weakref=True):
 class RunBatch(msgspec.Struct, array_like=True):
     """`group_data` is an encoded TaskGroup, or empty to repeat the previous one.
 
-    `contents` has every stored content that the group and `argument_lists` reference.
+    `contents` has every stored content that the group and `argument_lists` reference, except those in
+    the `content_part_count` messages of the same type as `contents` that follow this one.
     `call_ids` are those of the calls, and `ancestor_lists` has their ancestors if they are nested.
     """
 
@@ -126,6 +138,7 @@ class RunBatch(msgspec.Struct, array_like=True):
     charged_user: str = ""
     devices: str | None = None  # The GPUs of tasks that declare some.
     source: CallSource | None = None
+    content_part_count: int = 0
 
 
 class TaskDetails(msgspec.Struct, omit_defaults=True):

@@ -117,6 +117,17 @@ class ForkServer:
             self._retired.append((time.monotonic(), self._supervisors.pop(index)))
 
     def _fork_child(self, process_number: int, descriptors: channel.Descriptors) -> None:
+        try:
+            self._start_child(process_number, descriptors)
+        except Exception as error:
+            if not channel.is_resource_shortage(error):
+                raise
+            message = channel.Exited(process_number, channel.NO_RESOURCES_EXIT_CODE, False)
+            self._connection.sendall(channel.encode_message(message))
+        for descriptor in descriptors:
+            os.close(descriptor)
+
+    def _start_child(self, process_number: int, descriptors: channel.Descriptors) -> None:
         while self._retired and self._retired[0][0] < time.monotonic() - RETIREMENT_DURATION:
             self._retired.popleft()[1].close()
         loads = Counter(child.supervisor for child in self._children.values())
@@ -133,8 +144,6 @@ class ForkServer:
         with contextlib.suppress(OSError):
             os.setpgid(process_id, process_id)
         self._children[process_id] = _Child(process_number, self._supervisors.get(index))
-        for descriptor in descriptors:
-            os.close(descriptor)
 
     def _run_child(self, descriptors: channel.Descriptors, supervisor: Supervisor | None) -> NoReturn:
         try:
@@ -151,8 +160,10 @@ class ForkServer:
             with contextlib.suppress(EOFError, ConnectionError):
                 serve_batches(descriptors, supervisor, self._loaded_modules)
             os._exit(0)
-        except BaseException:
+        except BaseException as error:
             traceback.print_exc()
+            if channel.is_resource_shortage(error):
+                os._exit(channel.NO_RESOURCES_EXIT_CODE)
         finally:
             os._exit(1)
 

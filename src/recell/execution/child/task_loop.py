@@ -18,13 +18,14 @@ from recell.execution.child.worker_store import WorkerStore
 from recell.execution.messages import TaskGroup
 from recell.execution.task_context import set_running_call, set_task_depth
 from recell.fingerprint.modules import is_user_module
-from recell.formats.content import missing_content_finders
+from recell.formats.content import Content, missing_content_finders
 from recell.formats.errors import CorruptDataError
 from recell.tracing.hooks.import_files import list_reconfigured_packages
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.seccomp.launcher import Supervisor
 
 _BATCH_DECODER = msgspec.msgpack.Decoder(channel.RunBatch)
+_CONTENTS_DECODER = msgspec.msgpack.Decoder(dict[Content, channel.LocalContent])
 _GROUP_DECODER = msgspec.msgpack.Decoder(TaskGroup)
 
 
@@ -42,6 +43,8 @@ def serve_batches(
     store.send_message(channel.Started(os.getpid(), loaded_modules))
     while runner.is_reusable:
         batch = _BATCH_DECODER.decode(channel.receive_message(connection))
+        for _ in range(batch.content_part_count):
+            batch.contents |= _CONTENTS_DECODER.decode(channel.receive_message(connection))
         start_time = time.perf_counter()
         meter.start_batch()
         if batch.devices is not None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import functools
 import weakref
 from collections import Counter, OrderedDict
@@ -10,7 +11,7 @@ from typing import TypeAlias
 
 from recell.cluster.content_client import STREAM_CHUNK_COUNT, ContentClient
 from recell.cluster.pipeline import map_concurrently
-from recell.execution.child.channel import LocalContent
+from recell.execution.child.channel import LocalContent, encode_message
 from recell.execution.child.content_files import write_nodes
 from recell.execution.protocol import MIN_CACHED_SIZE
 from recell.execution.worker.disk_cache import CacheFile, DiskCache, Extent
@@ -22,10 +23,21 @@ from recell.formats.memory import retain_freed_buffers
 from recell.formats.merkle import CHUNK_SIZE
 
 MEMORY_CACHE_SIZE = 64 * 1024 * 1024
+# One step of the event loop handles small contents of this total size, _ENTRY_OVERHEAD included.
+PART_SIZE = 8 * 1024 * 1024
+# The parts of the latest lease stay for this many seconds, because the next one may have the same.
+PART_RETENTION = 10.0
 _ENTRY_OVERHEAD = 512
 
 # None stands for a content for which the disk has no room. A task process asks for it when it loads it.
 Input: TypeAlias = LocalContent | CacheFile | None
+
+
+@dataclasses.dataclass(eq=False)
+class ContentPart:
+    """A message for a task process with small contents. It costs the garbage collector one object."""
+
+    message: bytearray
 
 
 def describe_input(item: Input) -> LocalContent:
@@ -55,6 +67,9 @@ class InputCache:
         self._small: OrderedDict[Content, LocalContent] = OrderedDict()
         self._small_size = 0
         self._memory_files: weakref.WeakValueDictionary[Content, CacheFile] = weakref.WeakValueDictionary()
+        self._parts: weakref.WeakValueDictionary[tuple[Content, ...], ContentPart]
+        self._parts = weakref.WeakValueDictionary()
+        self._retention: asyncio.TimerHandle | None = None
         retain_freed_buffers()
 
     def is_cached(self, content: Content) -> bool:
@@ -72,6 +87,48 @@ class InputCache:
             found |= await fetch
         self._record_use({content: item for content, item in found.items() if isinstance(item, LocalContent)})
         return found
+
+    async def get_lease_inputs(
+        self, contents: Iterable[Content]
+    ) -> tuple[dict[Content, Input], list[ContentPart]]:
+        """As `get_contents` for distinct `contents`, but return each PART_SIZE of small ones as a part."""
+        remaining: list[Content] = []
+        errors: list[ContentMissingError] = []
+
+        def iterate_batches() -> Iterator[tuple[Content, ...]]:
+            batch, batch_size = [], 0
+            for content in contents:
+                if (size := get_size(content)) >= MIN_CACHED_SIZE:
+                    remaining.append(content)
+                    continue
+                batch.append(content)
+                if (batch_size := batch_size + size + _ENTRY_OVERHEAD) >= PART_SIZE:
+                    yield tuple(batch)
+                    batch, batch_size = [], 0
+            remaining.extend(batch)
+
+        async def get_batch(batch: Iterable[Content]) -> dict[Content, Input]:
+            try:
+                return await self.get_contents(batch)
+            except ContentMissingError as error:
+                errors.append(error)
+                return {}
+
+        async def get_part(batch: tuple[Content, ...]) -> ContentPart:
+            if (part := self._parts.get(batch)) is None:
+                part = ContentPart(encode_message(found := await get_batch(batch)))
+                if found:
+                    self._parts[batch] = part
+            return part
+
+        parts = [part async for part in map_concurrently(get_part, iterate_batches(), concurrency=4)]
+        inputs = await get_batch(remaining)
+        _raise_missing_contents(errors)
+        if parts:
+            if self._retention:
+                self._retention.cancel()
+            self._retention = asyncio.get_running_loop().call_later(PART_RETENTION, len, parts)
+        return inputs, parts
 
     async def get_in_memory(self, content: Content) -> CacheFile:
         """Return a large `content` without using the disk."""
@@ -120,9 +177,7 @@ class InputCache:
             batches = filter(None, [small, *split_by_size(large, _estimate_chunk_count, STREAM_CHUNK_COUNT)])
             async for _ in map_concurrently(fetch_batch, batches):
                 pass
-            if errors:
-                digests = tuple(digest for error in errors for digest in error.digests)
-                raise ContentMissingError(str(errors[0]), digests)
+            _raise_missing_contents(errors)
             return fetched
         finally:
             for content in contents:
@@ -169,6 +224,12 @@ class InputCache:
         # What the latest request used stays whatever its size: the next lease probably shares it.
         while self._small_size > MEMORY_CACHE_SIZE and len(self._small) > len(used):
             self._small_size -= get_size(self._small.popitem(last=False)[0]) + _ENTRY_OVERHEAD
+
+
+def _raise_missing_contents(errors: list[ContentMissingError]) -> None:
+    if errors:
+        digests = tuple(digest for error in errors for digest in error.digests)
+        raise ContentMissingError(str(errors[0]), digests)
 
 
 def _estimate_chunk_count(content: Content) -> int:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 
 import msgspec
 
@@ -26,7 +26,7 @@ from recell.execution.worker.arbiter import AttemptArbiter
 from recell.execution.worker.claims import Claims
 from recell.execution.worker.fork_client import ForkClient
 from recell.execution.worker.groups import GroupCache, KnownGroup
-from recell.execution.worker.input_cache import Input
+from recell.execution.worker.input_cache import ContentPart, Input
 from recell.execution.worker.lease_usage import LeaseUsage
 from recell.execution.worker.live_output import LiveOutput, StreamTail
 from recell.execution.worker.process_pool import ProcessPool
@@ -52,11 +52,15 @@ OVERRUN_FRACTION = 0.25
 LIMIT_CHECK_INTERVAL = 0.16
 # The time that a parent's retry may take to get a slot and a process.
 RETRY_START_TIMEOUT = 10.0
+# A task waits this many seconds for the resources to start its process, and tries at this interval.
+PROCESS_START_TIMEOUT = 20.0
+PROCESS_START_INTERVAL = 0.25
 MIN_TASK_COST = 1e-6
 # A lease is late beyond this multiple of its queue's estimate, which a sick worker's quick failures lower.
 MAX_COST_RATIO = 4
 # A queue sizes leases by the mean of their inputs, which a lease may far exceed.
 MAX_LEASE_DOWNLOAD_SIZE = 2 * MAX_LEASE_INPUT_SIZE
+INPUTS_PER_STEP = 16_384
 # The sizes of transient inputs are unknown until they are fetched.
 MAX_PREFETCHED_CALL_COUNT = 4
 # Results stay in memory until their lease ends. Leases become shorter when one exceeds this size.
@@ -81,7 +85,7 @@ class WorkerResources(msgspec.Struct):
     live_output: LiveOutput
     oom_kill_count: int = msgspec.field(default_factory=count_oom_kills)
     """Those of the kernel that preceded the worker, or have been attributed to a task."""
-    shared_inputs: list[Input] = []
+    shared_inputs: list[Input | ContentPart] = []
     """Those of the latest lease. They stay for the next one, even if they exceed the cache."""
 
 
@@ -103,7 +107,8 @@ class LeaseRun:
         self._process: TaskProcess | None = None
         self._starting_process: TaskProcess | None = None
         self._kill_reason = self._memory_kill_reason = ""
-        self._used_memory = 0
+        self._used_memory = self._input_size = 0
+        self._parts: list[ContentPart] = []
         self._devices: str | None = None
         self._finished_count = 0
         self._expected_duration = 0.0
@@ -137,14 +142,15 @@ class LeaseRun:
             inputs = await self._fetch_inputs()
             transient_size = await self._prefetch_transients() if group.reads_transients else 0
             contents = {content: self._files.describe_input(item) for content, item in inputs.items()}
-            resources.shared_inputs = [inputs[content] for content in self._list_shared_contents()]
+            shared_inputs = list(map(inputs.get, self._list_shared_contents()))
+            resources.shared_inputs = [*shared_inputs, *(self._parts if None in shared_inputs else ())]
             expected_duration = group.task_cost and group.task_cost * len(lease.calls)
             if expected_duration is None and self._has_large_download:
                 # This allows a prefetch. Idle workers have taken their share during the download.
                 expected_duration = 0.0
             max_duration = min(MAX_COST_RATIO * lease.task_cost * len(lease.calls), MAX_LEASE_DURATION)
             self._expected_duration = min(expected_duration or 0.0, max_duration)
-            input_size = sum(map(get_size, contents.keys() - self._list_shared_contents())) + transient_size
+            input_size = self._input_size + transient_size
             fetch_duration = self._loop.time() - start_time if input_size else 0.0
             if await resources.slots.acquire_slot(self, expected_duration, input_size, fetch_duration):
                 self._devices = resources.slots.assign_devices(self)
@@ -156,6 +162,7 @@ class LeaseRun:
         finally:
             resources.claims.release_claims(self._take_tasks(len(lease.calls)))
             resources.slots.remove_lease(self)
+            self._parts = []
             self._send_report()
             reports = asyncio.gather(*self._report_tasks, return_exceptions=True)
             reports.add_done_callback(lambda _: self._release_fork_servers())
@@ -298,19 +305,30 @@ class LeaseRun:
 
     async def _fetch_inputs(self) -> dict[Content, Input]:
         """Fetch what the tasks need, after releasing those whose inputs exceed MAX_LEASE_DOWNLOAD_SIZE."""
-        inputs = self._resources.store.inputs
+        inputs, shared_contents = self._resources.store.inputs, dict.fromkeys(self._list_shared_contents())
         while True:
-            calls = self._lease.calls
-            contents = set(list_stored_contents([argument for call in calls for argument in call.arguments]))
-            absent_sizes = list(map(get_size, itertools.filterfalse(inputs.is_cached, contents)))
-            if len(calls) <= 1 or sum(absent_sizes) <= MAX_LEASE_DOWNLOAD_SIZE:
-                self._has_large_download = max(absent_sizes, default=0) >= MIN_CACHED_SIZE
-                if self._has_large_download:
-                    self._resources.processes.preload_group(self._group.id, self._group.definition)
-                attached = load_attached_inputs(self._lease, contents)
-                remaining = [*self._list_shared_contents(), *contents.difference(attached)]
-                return attached | await inputs.get_contents(remaining)
-            self._release_last(len(calls) // 2)
+            call_count = len(self._lease.calls)
+            contents: dict[Content, None] = {}
+            self._input_size = download_size = 0
+            self._has_large_download = False
+            async for batch in iterate_stored_contents(self._lease.calls):
+                new_contents = dict.fromkeys(itertools.filterfalse(contents.__contains__, batch))
+                contents |= new_contents
+                own_contents = itertools.filterfalse(shared_contents.__contains__, new_contents)
+                self._input_size += sum(map(get_size, own_contents))
+                absent_sizes = list(map(get_size, itertools.filterfalse(inputs.is_cached, new_contents)))
+                download_size += sum(absent_sizes)
+                self._has_large_download |= max(absent_sizes, default=0) >= MIN_CACHED_SIZE
+            if len(self._lease.calls) <= 1 or download_size <= MAX_LEASE_DOWNLOAD_SIZE:
+                break
+            if len(self._lease.calls) == call_count:
+                self._release_last(call_count // 2)
+        if self._has_large_download:
+            self._resources.processes.preload_group(self._group.id, self._group.definition)
+        attached = load_attached_inputs(self._lease, contents)
+        remaining = itertools.filterfalse({**shared_contents, **attached}.__contains__, contents)
+        fetched, self._parts = await inputs.get_lease_inputs(itertools.chain(shared_contents, remaining))
+        return attached | fetched
 
     async def _prefetch_transients(self) -> int:
         """Fetch the first tasks' transient inputs while another lease has the slot. Return their size."""
@@ -323,7 +341,7 @@ class LeaseRun:
         group, processes = self._group, self._resources.processes
         time_limit = max(self._expected_duration, LEASE_DURATION)
         time_limit += max(OVERRUN_DURATION, OVERRUN_FRACTION * time_limit)
-        start_time = None
+        start_time, start_deadline = None, self._loop.time() + PROCESS_START_TIMEOUT
         while self._lease.calls and (start_time is None or self._loop.time() < start_time + time_limit):
             process = processes.acquire_process(group.id, group.definition, self._devices)
             process.fork_client.use_count += 1
@@ -332,6 +350,10 @@ class LeaseRun:
                 self._starting_process = process
                 await process.idle
                 self._starting_process = None
+                if process.has_lacked_resources() and self._loop.time() < start_deadline:
+                    self.release_waiting_tasks()
+                    await asyncio.sleep(PROCESS_START_INTERVAL)
+                    continue
                 start_time = start_time or self._loop.time()
                 await self._run_batch(process, contents, start_time + time_limit)
             finally:
@@ -359,9 +381,12 @@ class LeaseRun:
                 self._lease.user,
                 self._devices,
                 self._lease.source,
+                len(self._parts),
             )
             self._usage.start_batch()
             process.start_batch(self._group.id, batch, self)
+            if self._parts:
+                process.send_content_parts([part.message for part in self._parts])
             kill_reason = await self._supervise_batch(process, overrun_time) or self._kill_reason
             kill_reason, self._memory_kill_reason = kill_reason or self._memory_kill_reason, ""
             if process.parent_attempt_id and self._is_cancelled:
@@ -501,7 +526,18 @@ class LeaseRun:
         return task_ids
 
 
-def load_attached_inputs(lease: Lease, contents: set[Content]) -> dict[Content, Input]:
+async def iterate_stored_contents(calls: list[Call]) -> AsyncIterator[list[Content]]:
+    """Yield the stored inputs of `calls` in batches, between which the event loop sends its heartbeats."""
+    arguments: list[Content] = []
+    for argument in [argument for call in calls for argument in call.arguments]:
+        arguments += [argument] if isinstance(argument, bytes) else [argument.template, *argument.inputs]
+    for start in range(0, len(arguments), INPUTS_PER_STEP):
+        if start:
+            await asyncio.sleep(0)
+        yield list_stored_contents(arguments[start : start + INPUTS_PER_STEP])
+
+
+def load_attached_inputs(lease: Lease, contents: Iterable[Content]) -> dict[Content, Input]:
     """Return those of `contents` for which `lease` carries an intact blob."""
     blobs = {blob.digest: blob for blob in lease.blobs if not blob.children}
     inputs: dict[Content, Input] = {}

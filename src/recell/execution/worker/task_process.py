@@ -6,6 +6,7 @@ import logging
 import os
 import signal
 import socket
+from collections.abc import Sequence
 from typing import Protocol
 
 import msgspec
@@ -106,6 +107,23 @@ class TaskProcess:
         os.write(self._token_writer, bytes(len(batch.argument_lists)))
         self._writer.write(channel.encode_message(batch))
 
+    def send_content_parts(self, parts: Sequence[bytearray]) -> None:
+        """Send the messages that the batch has announced, as fast as the process reads them."""
+
+        async def write_parts() -> None:
+            with contextlib.suppress(ConnectionError):
+                for part in parts:
+                    if not self._writer.is_closing():
+                        self._writer.write(part)
+                        await self._writer.drain()
+
+        _reader_tasks.start_task(write_parts())
+
+    def has_lacked_resources(self) -> bool:
+        """Return whether the process could not start, for lack of processes, descriptors or memory."""
+        has_failed_start = not self._process_id and self._exit.done()
+        return has_failed_start and self._exit.result().exit_code == channel.NO_RESOURCES_EXIT_CODE
+
     def revoke_unstarted(self) -> int:
         """Prevent the tasks at the end of the batch from starting, and return their count."""
         try:
@@ -149,6 +167,8 @@ class TaskProcess:
         code = exited.exit_code
         if kill_reason or self._internal_error:
             cause = kill_reason or self._internal_error
+        elif self.has_lacked_resources():
+            cause = "could not start, because its worker lacks processes (ulimit -u), descriptors or memory"
         elif code >= 0:
             cause = f"ended its process with exit code {code}"
         else:

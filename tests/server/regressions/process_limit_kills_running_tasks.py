@@ -12,11 +12,8 @@ imports xarray itself, which costs 20 times the CPU time.
 Trigger: a process limit, as on login nodes or with a cgroup's `pids.max`, that is reached briefly. The control has
 no unrelated program.
 
-Cause (verified from the worker's log): `os.fork` in `ForkServer._fork_child` (execution/child/fork_server.py)
-raises BlockingIOError, which ends the server, and its `finally` block kills all task processes.
-`ProcessPool._use_server` (execution/worker/process_pool.py) takes any exit but SIGKILL for a crashed import, and
-clears `_can_preload` for good. `convert_error` (execution/worker/reporter.py) turns the error of starting a new
-server into a final failure of every leased task (read from the code).
+Cause: `os.fork` raised BlockingIOError, which ended the fork server and all its task processes. The worker took
+that for a crashed import, and failed its leases if it could not start a new server.
 """
 # cases: default --second-worker --preloading
 # requires: accounts

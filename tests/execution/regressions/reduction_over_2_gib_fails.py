@@ -9,10 +9,8 @@ results of 140 KB succeed. At 40,000 tasks, results of 54 KB to 128 KiB reach th
 
 Trigger: plain use. The control has fewer results of 140 KB, with the same total size.
 
-Cause (verified): contents below MIN_CACHED_SIZE travel inside one `RunBatch` message, which
-`TaskProcess.start_batch` (execution/worker/task_process.py) passes to a single `StreamWriter.write`. uvloop 0.24
-fails such a write of over 2 GiB with EINVAL, also in a ten-line program without recell. The message is also
-encoded on the worker's event loop, and its inputs stay in `InputCache._small` until the next lease.
+Cause: all contents below MIN_CACHED_SIZE travelled in one `RunBatch` message, and uvloop fails a write of over
+2 GiB with EINVAL.
 """
 
 # memory: 9 GB

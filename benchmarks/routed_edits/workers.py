@@ -64,6 +64,9 @@ class InlineProcess:
         self._unstarted = list(batch.argument_lists)
         self.idle = asyncio.create_task(self._run_tasks(BatchInputs(self.group, batch, _FILE_READER), delay))
 
+    def has_lacked_resources(self):
+        return False
+
     def get_process_id(self):
         return os.getpid()
 

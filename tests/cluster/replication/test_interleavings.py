@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from recell.cluster import store_messages
+from recell.cluster.replication import replicator
 from tests.support.simulation.cluster import SimulatedCluster
 from tests.support.simulation.loop import simulated, wait_until
 from tests.support.simulation.scenarios import (
@@ -61,7 +62,11 @@ async def test_delayed_write_of_a_former_primary_changes_no_answer():
 
 
 @simulated
-async def test_promoted_backup_replicates_an_entry_of_unknown_status_before_revealing_it(stalled_backfill):
+async def test_promoted_backup_replicates_an_entry_of_unknown_status_before_revealing_it(
+    stalled_backfill, monkeypatch
+):
+    # Only a large batch reaches the backup before the primary's disk.
+    monkeypatch.setattr(replicator, "MAX_MARKED_BATCH_BYTES", 0)
     async with SimulatedCluster() as cluster:
         client, primary, backup = await connect_replicas(cluster)
         primary.disk_delay = 1e6

@@ -94,12 +94,16 @@ class Backup:
 
     async def _receive_batch(self, batch: WriteBatch, peer: Connection) -> WriteReceipt:
         is_synced = True
-        if batch.kind == StreamKind.DISK_MARKS:
+        if batch.disk_marks:
             self._marks.record_marks(batch.sender, batch.disk_marks)
-            await self._marks.save_marks()
-        elif batch.kind != StreamKind.EPOCH_CHECKS:
+        has_writes = bool(batch.records or batch.blobs)
+        if batch.kind in (StreamKind.RECORDS, StreamKind.BLOBS):
             await self._apply_batch(batch)
+            if batch.disk_marks and has_writes:
+                self._marks.log_marks()
             is_synced = await sync_contents(self._storage)
+        if batch.disk_marks and not has_writes:
+            await self._marks.save_marks()
         await self._storage.prefetch_rows(batch.missed_keys)
         await self._require_membership(batch.version)
         found_keys = list(itertools.compress(batch.missed_keys, self._engine.get_records(batch.missed_keys)))

@@ -11,6 +11,7 @@ from recell.cluster.store_messages import NotPrimaryError
 from recell.storage.node_storage import AsyncStorage
 
 GENERATION_METADATA_NAME = "generation"
+_PARTNER_MARKS_METADATA_NAME = "partner_marks"
 
 
 class DiskMarks:
@@ -23,8 +24,10 @@ class DiskMarks:
     def __init__(self, tracker: PlacementTracker, storage: AsyncStorage) -> None:
         engine = storage.engine
         self.durable_generation = int(engine.get_metadata(GENERATION_METADATA_NAME) or 0)
-        encoded = storage.durable_register.durable_value
-        self.partner_marks = msgspec.msgpack.decode(encoded, type=dict[NodeId, DiskMark]) if encoded else {}
+        self.partner_marks: dict[NodeId, DiskMark] = {}
+        sources = (storage.durable_register.durable_value, engine.get_metadata(_PARTNER_MARKS_METADATA_NAME))
+        for encoded in filter(None, sources):
+            self._raise_marks(msgspec.msgpack.decode(encoded, type=dict[NodeId, DiskMark]))
         self.own_final_marks: list[FinalMark] = []
         """The marks of the partners that are down. The adopted map has fenced their further writes."""
         self._is_frozen = False
@@ -53,8 +56,11 @@ class DiskMarks:
 
     def record_marks(self, sender_id: NodeId, marks: Mapping[NodeId, DiskMark]) -> None:
         self._sender_ids.add(sender_id)
-        for node_id, mark in marks.items():
-            self.partner_marks[node_id] = max(mark, self.partner_marks.get(node_id, mark))
+        self._raise_marks(marks)
+
+    def log_marks(self) -> None:
+        """Save the marks with the log's next fsync. Alone they would take a block, unlike in `save_marks`."""
+        self._engine.set_metadata(_PARTNER_MARKS_METADATA_NAME, msgspec.msgpack.encode(self.partner_marks))
 
     async def save_marks(self) -> None:
         await self._register.write(msgspec.msgpack.encode(self.partner_marks))
@@ -65,6 +71,10 @@ class DiskMarks:
     def record_final_marks(self, final_marks: list[FinalMark]) -> None:
         """Keep another node's `final_marks`, which must outlast that node."""
         self._relayed_marks.update(((item.node_id, item.partner_id), item) for item in final_marks)
+
+    def _raise_marks(self, marks: Mapping[NodeId, DiskMark]) -> None:
+        for node_id, mark in marks.items():
+            self.partner_marks[node_id] = max(mark, self.partner_marks.get(node_id, mark))
 
     def _apply_placement(self) -> None:
         own_id, placement = self._tracker.node_id, self._tracker.placement

@@ -66,7 +66,7 @@ class WriteBatch(msgspec.Struct, array_like=True):
     used_digests: list[Digest] = []
     """Blobs whose last-use time the backup sets."""
     disk_marks: dict[NodeId, DiskMark] = {}
-    """In the stream of DISK_MARKS, the marks of the other replicas when the batch was sent."""
+    """Marks of the other replicas, which the backup saves. They include these and all earlier writes."""
     write_number: int = 0
     """The primary's number of the last of these writes."""
     use_times: dict[Digest, int] = {}

@@ -1,6 +1,7 @@
 """Applies a primary's writes locally, streams them to the backups, and tells when they are committed."""
 
 import collections
+import contextlib
 import functools
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import TypeVar, cast
@@ -18,10 +19,14 @@ from recell.cluster.store_messages import measure_blob
 from recell.formats.blob import Blob
 from recell.formats.digest import DIGEST_SIZE, Digest
 from recell.formats.entry import KEY_SIZE, Key
-from recell.formats.errors import StorageFullError
+from recell.formats.errors import RecellError, StorageFullError
 from recell.formats.pack import SealedBlob
 from recell.storage.engine import DiskSpace
 from recell.storage.node_storage import AsyncStorage
+
+# A batch up to this size waits for the primary's fsync and carries its disk mark, which saves a call and an
+# fsync. A larger one is written to both disks at once (journal/commit-latency.md).
+MAX_MARKED_BATCH_BYTES = 1 << 20
 
 T = TypeVar("T")
 
@@ -163,13 +168,17 @@ class Replicator:
         """
         version, write_number = self._tracker.placement.version, self._write_number
         batches = self._open_batches(kind, indexes)
+        for pending in batches:
+            pending.is_committing = True
         await (self._storage.sync() if needs_versions else sync_contents(self._storage))
-        if self._tracker.placement.replica_count > 2:
-            await self._verify_receipts(batches, indexes, version, needs_versions)
-        # The second round saves the disk marks. A single backup begins it without a round trip.
-        mark_batches = self._open_batches(StreamKind.DISK_MARKS, indexes)
         await self._verify_receipts(batches, indexes, version, needs_versions)
-        if mark_batches:
+        if batches:
+            # The second round saves the disk marks, except where a backup has saved them with the writes.
+            mark_batches = [
+                self._open_batch(node_id, StreamKind.DISK_MARKS)
+                for node_id, pending in zip(self._list_backups(indexes), batches, strict=True)
+                if not pending.has_saved_marks
+            ]
             await self._marks.save_marks()
             await self._verify_receipts(mark_batches, indexes, version)
         uncommitted = self._uncommitted
@@ -244,9 +253,17 @@ class Replicator:
         if stream is None:
             send_batch = functools.partial(self._send_batch, node_id)
             stream = self._streams[node_id, kind] = WriteStream(
-                self._tracker.node_id, kind, version, send_batch
+                self._tracker.node_id, kind, version, send_batch, self._attach_marks
             )
         return stream.open_batch(version)
+
+    async def _attach_marks(self, pending: PendingBatch) -> None:
+        """Several backups also need each other's marks, which only a second round can bring them."""
+        is_small = pending.byte_count <= MAX_MARKED_BATCH_BYTES
+        if pending.is_committing and is_small and self._tracker.placement.replica_count == 2:
+            with contextlib.suppress(RecellError):
+                await self._storage.sync()
+                pending.batch.disk_marks = self._marks.list_outgoing_marks()
 
     async def _send_batch(self, node_id: NodeId, batch: WriteBatch) -> WriteReceipt:
         if batch.kind == StreamKind.DISK_MARKS:

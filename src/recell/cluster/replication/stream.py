@@ -25,8 +25,16 @@ _RETRY_DELAY = 0.05
 class PendingBatch:
     batch: WriteBatch
     byte_count: int = 0
+    is_committing: bool = False
+    """Whether a commit waits for this batch, and therefore needs the backup to save the sender's mark."""
     outcome: WriteReceipt | StorageFullError | None = None
     finished: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
+
+    @property
+    def has_saved_marks(self) -> bool:
+        return (
+            bool(self.batch.disk_marks) and isinstance(self.outcome, WriteReceipt) and self.outcome.is_synced
+        )
 
     async def wait_for_receipt(self) -> WriteReceipt:
         """Return once the backup has fsynced this batch and every earlier one of its stream."""
@@ -42,6 +50,7 @@ class WriteStream:
     """Delivers every batch, whether or not anyone still waits for it, until the stream is closed.
 
     `stream_id` is the placement version at creation. It orders the streams of one sender.
+    `prepare_batch` is awaited once for each batch, in order, when no further write can be added to it.
     """
 
     def __init__(
@@ -50,10 +59,12 @@ class WriteStream:
         kind: StreamKind,
         stream_id: int,
         send_batch: Callable[[WriteBatch], Awaitable[WriteReceipt]],
+        prepare_batch: Callable[[PendingBatch], Awaitable[None]] | None = None,
     ) -> None:
         self._header = (sender, kind, stream_id)
         self._window_size = WINDOW_SIZES[kind]
         self._send_batch = send_batch
+        self._prepare_batch = prepare_batch
         self._sequence = 0
         self._unsent: collections.deque[PendingBatch] = collections.deque()
         self._senders: list[asyncio.Task[None]] = []
@@ -85,13 +96,16 @@ class WriteStream:
             pending = self._unsent.popleft()
             self._unacknowledged[pending.batch.sequence] = pending
             try:
-                pending.outcome = await self._deliver_batch(pending.batch)
+                pending.outcome = await self._deliver_batch(pending)
             finally:
                 del self._unacknowledged[pending.batch.sequence]
                 pending.finished.set()
 
-    async def _deliver_batch(self, batch: WriteBatch) -> WriteReceipt | StorageFullError:
+    async def _deliver_batch(self, pending: PendingBatch) -> WriteReceipt | StorageFullError:
+        batch = pending.batch
         async with self._first_attempt_lock:
+            if self._prepare_batch:
+                await self._prepare_batch(pending)
             await self._wait_for_failed_predecessors(batch)
         while True:
             try:

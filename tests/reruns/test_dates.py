@@ -35,6 +35,9 @@ READINGS = [
     "np.datetime64(keyword)",
     "helpers.get_today()",
     "(lambda: date.today())()",
+    "date.fromtimestamp(time.time() + 0 * len(keyword))",
+    "pd.to_datetime(pd.Series([None, '2020-01-01']).fillna(keyword[:]), format='ISO8601')[0]",
+    "__import__('subprocess').check_output(['date', '+%F', *keyword[:0]], text=True)",
     "Settings().end",
 ]
 
@@ -181,11 +184,42 @@ def test_date_that_a_local_module_reads_at_import_is_an_input(project):
 
 
 def test_restored_cell_says_which_time_of_day_it_keeps(project):
-    project.run([IMPORTS, "print(datetime.datetime.now().hour < 12)", "print(date.today().day < 12)"])
+    project.run([IMPORTS, "print(datetime.datetime.now().day < 12)", "print(date.today().day < 12)"])
     (notice,) = project.run().report["notices"]
     assert notice.startswith(
         f"Cell 2 keeps the time that it read at {set_local_date(project, is_next_day=False)} 1"
     )
+
+
+def test_cell_that_computes_with_the_time_of_day_executes_every_time(project):
+    cells = [
+        "from datetime import datetime, timedelta",
+        "end = datetime.now()",
+        "print(end)",
+        "lines = !date -d '6 hours ago' +%s",
+        "!date",
+    ]
+    project.run(cells)
+    assert project.run().executed == [4]
+    cells.append("cutoff = end - timedelta(hours=6)\nprint(cutoff.timestamp() + 0)")
+    first, second = project.run(cells), project.run()
+    assert first.executed == second.executed == [2, 3, 4, 6]
+    assert first.texts[-1] != second.texts[-1]
+
+
+def test_function_of_a_process_pool_is_judged_like_any_other(project):
+    cells = [
+        "import datetime, joblib, time",
+        "def work(index):\n    start = time.time()\n    print(datetime.datetime.now(), time.time() - start)",
+        "results = joblib.Parallel(2)(joblib.delayed(work)(index) for index in range(2))",
+    ]
+    project.run(cells)
+    set_local_date(project, is_next_day=True)
+    assert project.run().executed == []
+    cells[1] = "def work(index): return datetime.date.today()"
+    project.run([*cells, "print(results[0])"])
+    expected = set_local_date(project, is_next_day=False)
+    assert project.run().texts[-1] == f"{expected}\n"
 
 
 def test_only_a_task_that_computes_with_the_date_executes_again(tmp_path, create_cluster):

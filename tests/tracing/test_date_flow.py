@@ -5,15 +5,20 @@ import ast
 import pytest
 
 from recell.tracing.dates.flow import Form, TreeKind, follow_reading
+from recell.tracing.dates.programs import Resolution, get_resolution
 from recell.tracing.dates.scopes import SyntaxIndex
 
 
 def is_stamp(source, form=Form.READING, kind=TreeKind.NOTEBOOK):
     """Return whether every call of `now` in the notebook `source` gives only a stamp."""
+    return not any(item.is_computation or item.returned_forms for item in list_verdicts(source, form, kind))
+
+
+def list_verdicts(source, form, kind=TreeKind.NOTEBOOK):
     index = SyntaxIndex(ast.parse(source))
     calls = [node for node in index.parents if isinstance(node, ast.Call) and ast.unparse(node) == "now()"]
     assert calls
-    return all(follow_reading(index, call, form, kind) == set() for call in calls)
+    return [follow_reading(index, call, form, kind) for call in calls]
 
 
 @pytest.mark.parametrize(
@@ -36,6 +41,8 @@ def is_stamp(source, form=Form.READING, kind=TreeKind.NOTEBOOK):
         "start = now()\nprint(now() - start)\nstart, end = '2020', '2021'\nselect(start)",
         "start = '2020'\nselect(start)\nstart = now()\nprint(now() - start)",
         "start = now()\ndef select(start): return data[start:]",
+        "start = now()\nframe.query(condition)\n__recell_magic__('%run plots.ipynb')\nprint(now() - start)",
+        "__recell_magic__('%run setup.ipynb')\ntoday = now()\nprint(today)",
         "end = now()\nranges.sort(key=lambda end: -end)",
         "today = now()\n__recell_magic__('%time select(date.today())')",
         "def work():\n    start = now()\n    return compute(), now() - start",
@@ -101,6 +108,9 @@ def test_stamp_is_no_computation(source):
         "today = now()\nframe.query('day < @today')",
         "today = now()\n__recell_magic__('!fetch $today')",
         "today = now()\nwork(globals())",
+        "today = now()\nframe.query(condition)",
+        "today = now()\nexec(path.read_text())",
+        "today = now()\n__recell_magic__('%run -i report.py')",
         "for index in range(2):\n    select(previous)\n    previous = now()",
         "def select(end=now()): pass",
         "def start():\n    global today\n    today = now()\nselect(today)",
@@ -145,6 +155,24 @@ def test_any_other_use_is_a_computation(source):
         ("durations.append(now() - starts[0])", True),
         ("print(time.strftime('%F', time.localtime(now())))", True),
         ("last = 0\nprint(now() - last)", True),
+        ("start = now()\nif 'data' in globals(): work()\nprint(now() - start)", True),
+        ("def report(start): print(f'{now() - start:.1f}')\nreport(now())\nreport(start=now())", True),
+        ("start = now() * 1000\nprint(now() * 1000 - start, f'{now():.0f}')", True),
+        ("start = None\nstart = start or now()\nif start: print(max(now() - start, 1))", True),
+        ("total -= now()\nwork()\ntotal += now()", True),
+        ("json.dump({'time': now()}, file)\nprint(time.time())", True),
+        ("@recell.task\ndef work(): return now(), 1", True),
+        ("writer.writerow([now(), 1])", True),
+        ("state = State(start=now())\nprint(now() - state.start)", True),
+        ("select(now())", False),
+        ("select(until=now())", False),
+        ("select(date.fromtimestamp(now() + 86400))", False),
+        ("select(now() // 86400)", False),
+        ("recent = times[times < now()]", False),
+        ("open(f'{now():.0f}.txt')", False),
+        ("end = now()\nframe.query(condition)", False),
+        ("end = now()\nwork(globals())", False),
+        ("def get_cutoff(end): return end - 30 * 86400\nprint(get_cutoff(now()))", False),
         ("cutoff = now() - 30 * 86400", False),
         ("cutoff = now() - timedelta(days=30).total_seconds()", False),
         ("seconds = now()\nage = 30 * 86400\ncutoff = seconds - age", False),
@@ -167,6 +195,38 @@ def test_unix_time_is_a_timer_unless_it_becomes_a_date(source, expected):
 )
 def test_global_of_a_module_is_a_stamp_only_as_a_timer(source, expected):
     assert is_stamp(source, kind=TreeKind.MODULE) == expected
+
+
+@pytest.mark.parametrize(
+    ("source", "form", "expected"),
+    [
+        ("select(now() - timedelta(hours=6))", Form.READING, True),
+        ("window = pd.Timedelta('90min')\nend = now()\nselect(end - window)", Form.READING, True),
+        ("if now().hour < 12: work()", Form.READING, True),
+        ("past = table[table.time < now()]", Form.READING, True),
+        ("select(now() - hours * 3600)", Form.TIMER, True),
+        ("select(now() - days * 24 * 3600)", Form.TIMER, False),
+        ("select(now() - timedelta(days=30))", Form.READING, False),
+        ("print(now() - timedelta(hours=5), now().hour)", Form.READING, False),
+        ("deadline = now() + timedelta(minutes=5)\nwhile now() < deadline: work()", Form.READING, False),
+        ("start = now()\nis_slow = now() - start > timedelta(minutes=5)", Form.READING, False),
+    ],
+)
+def test_cutoff_within_a_day_uses_the_time_of_day(source, form, expected):
+    assert any(item.uses_time_of_day for item in list_verdicts(source, form)) == expected
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected"),
+    [
+        *((text, Resolution.NONE) for text in ("", "-u", "+%s", "+%F %T", "-d|2020-01-01 + 6 hours|+%j")),
+        *((text, Resolution.NONE) for text in ("--date=@0", "-d|20200101", "-r|file|+%F")),
+        *((text, Resolution.DATE) for text in ("+%Y%m%d", "-I", "-d|yesterday", "--date=1000 days ago|+%s")),
+        *((text, Resolution.TIME_OF_DAY) for text in ("-d|6 hours ago|+%s", "-ud|-3600 seconds")),
+    ],
+)
+def test_arguments_of_the_date_program_give_its_resolution(arguments, expected):
+    assert get_resolution(["/bin/date", "date", *filter(None, arguments.split("|"))]) is expected
 
 
 STORED_TIMESTAMPS = [

@@ -5,6 +5,7 @@ import functools
 import itertools
 import os
 import tempfile
+import time
 from collections.abc import Iterator
 from typing import Protocol
 
@@ -17,7 +18,7 @@ from recell.formats.volatility import VolatileReason
 from recell.libraries.core import set_self_test
 from recell.tracing.hooks.callers import get_library_prefixes
 from recell.tracing.hooks.caught_errors import check_error_detection, install_error_hooks, memory_errors
-from recell.tracing.hooks.dates import install_date_hooks
+from recell.tracing.hooks.dates import complete_date_readings, install_date_hooks
 from recell.tracing.hooks.environ import install_environ_hooks
 from recell.tracing.hooks.faults import record_killed_programs, record_resource_error
 from recell.tracing.hooks.identity import install_identity_hooks
@@ -88,6 +89,7 @@ class Tracer:
         self._open_handles = OpenHandles()
         self._early_threads = EarlyThreads()
         self._memory_error_count = 0
+        self._start_time = 0.0
 
     def observe(
         self, view: View, stage_writes: bool = False, concurrent_work: ConcurrentWork | None = None
@@ -138,6 +140,7 @@ class Tracer:
         if self._early_threads.names:
             self._early_threads.record_activities()
         self._memory_error_count = memory_errors.get_count()
+        self._start_time = time.time()
         self._backend.begin_observation(number)
         state.view = self._view
         return self
@@ -155,6 +158,8 @@ class Tracer:
             collect_pool_inputs(log)
         if log and log.killed_programs:
             record_killed_programs(log)
+        if log and self._view:
+            complete_date_readings(log, self._view, self._start_time, bool(self._staging_prefix))
         if state.s3_outputs:
             state.s3_outputs.update_log(log := log or AccessLog())
         if log and log.notes and not exception_info[0]:

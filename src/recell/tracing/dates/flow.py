@@ -8,16 +8,16 @@ and never gives a stale answer.
 A timestamp, which is text with the time of day, may also be written into a file or returned by a task. It
 differs at every reading, so a daily execution would not reproduce it either.
 
-`time.time()` has the opposite default, because nearly all of its uses are timers. It counts once code
-converts it to a date, or subtracts an age or the time of a file from it.
+`time.time()` may also be stored, shifted, and compared with another such reading. It computes once an age or
+the time of a file is subtracted from it.
 """
 
 import ast
-import contextlib
 import enum
 from collections.abc import Container, Iterable
+from typing import NamedTuple
 
-from recell.tracing.dates import timestamps
+from recell.tracing.dates import time_of_day, timestamps
 from recell.tracing.dates.scopes import SyntaxIndex, get_callee_name, map_arguments, pair_items
 
 # In seconds. A smaller number is the initial value of a timer, such as 0.
@@ -48,6 +48,7 @@ _DATE_CONVERTERS = {
     *("Timestamp", "ctime", "fromtimestamp", "gmtime", "localtime", "to_datetime", "utcfromtimestamp")
 }
 _CLOCK_METHODS = {"now", "utcnow"}
+_NUMBER_FUNCTIONS = {"abs", "max", "min"}
 _TIMER_FUNCTIONS = {"monotonic", "perf_counter", "time"}
 _ATTRIBUTE_SETTERS = {"assign_attrs", "setncattr", "setncatts"}
 # netCDF4 stores a Python attribute as a file attribute. These are the names that CF, ACDD and CMIP define.
@@ -58,6 +59,7 @@ class Form(enum.Enum):
     """What an expression holds of a reading."""
 
     TIMER = enum.auto()  # the result of `time.time()`
+    UNRESOLVED_TIMER = enum.auto()  # as TIMER, with a use that its own cell does not show to be harmless
     READING = enum.auto()  # the unchanged date with the time of day
     PART = enum.auto()  # the date alone, a field, a conversion, or a container that has it
     TEXT = enum.auto()  # a string, or a container that has only strings of it
@@ -77,31 +79,36 @@ class TreeKind(enum.Enum):
 
 
 class _ComputationFound(Exception):
-    """Ends the analysis."""
+    """Ends the analysis of one use."""
+
+
+class Verdict(NamedTuple):
+    """`returned_forms` are those in which the function around a reading returns it.
+
+    `has_age` and `uses_time_of_day` name two computations. `has_global` says that later code can load it.
+    """
+
+    is_computation: bool
+    returned_forms: frozenset[Form]
+    has_age: bool
+    uses_time_of_day: bool
+    has_global: bool
 
 
 def follow_reading(
     index: SyntaxIndex, call: ast.Call, form: Form, kind: TreeKind, age_names: Container[str] = ()
-) -> set[Form] | None:
-    """Return the forms in which the function around `call` returns its result, or None for a computation.
+) -> Verdict:
+    """Return what the tree does with the result of `call`.
 
-    In a notebook, the result is followed into all callers instead. `age_names` has the source text of
+    In a notebook, a returned result is followed into all callers. `age_names` has the source text of
     the variables, attributes and items that hold numbers that are no Unix times.
     """
     flow = _Flow(index, call, kind, age_names)
-    try:
-        flow.follow_call(form)
-    except _ComputationFound:
-        return None
-    return None if flow.is_exposed and not flow.has_duration else flow.returned_forms
-
-
-def is_assigned_to_global(index: SyntaxIndex, call: ast.Call) -> bool:
-    """Return whether a global variable receives the result of `call`, which is a Unix time."""
-    flow = _Flow(index, call, TreeKind.MODULE, ())
-    with contextlib.suppress(_ComputationFound):
-        flow.follow_call(Form.TIMER)
-    return flow.has_global
+    flow.follow_call(Form.TIMER if form is Form.UNRESOLVED_TIMER else form)
+    is_computation = flow.has_computation or (flow.is_exposed and not flow.has_duration)
+    return Verdict(
+        is_computation, frozenset(flow.returned_forms), flow.has_age, flow.uses_time_of_day, flow.has_global
+    )
 
 
 class _Flow:
@@ -110,6 +117,7 @@ class _Flow:
     def __init__(self, index: SyntaxIndex, call: ast.Call, kind: TreeKind, age_names: Container[str]) -> None:
         self.returned_forms: set[Form] = set()
         self.is_exposed = self.has_duration = self.has_global = False
+        self.has_computation = self.has_age = self.uses_time_of_day = False
         self._index, self._call, self._kind, self._age_names = index, call, kind, age_names
         self._visited: set[tuple[ast.AST, Form]] = set()
         # The keys of the dictionary entries that have a timestamp. None is an unknown key.
@@ -128,10 +136,19 @@ class _Flow:
                 self.follow_value(node, Form.TIMESTAMP)
 
     def follow_value(self, node: ast.AST, form: Form) -> None:
-        if (node, form) in self._visited:
-            return
-        self._visited.add((node, form))
+        if (node, form) not in self._visited:
+            self._visited.add((node, form))
+            try:
+                self._follow_use(node, form)
+            except _ComputationFound:
+                self.has_computation = True
+
+    def _follow_use(self, node: ast.AST, form: Form) -> None:
         parent = self._index.parents[node]
+        if form in (Form.READING, Form.TIMER) and self._keeps_time_of_day(node, parent, form):
+            result = _Flow(self._index, self._call, self._kind, ())  # It may only be shown.
+            result.follow_value(parent, Form.PART)
+            self.uses_time_of_day |= result.has_computation or isinstance(parent, ast.Compare)
         derived_form = Form.TEXT if form.is_text else Form.PART
         container_form = form if form.is_text else Form.PART
         match parent:
@@ -148,6 +165,8 @@ class _Flow:
                 self._follow_assignment(unpacked_target, form)
             case ast.IfExp(test) if test is not node:
                 self.follow_value(parent, form)
+            case ast.Compare(ops=[ast.Is() | ast.IsNot()]):
+                pass
             case _ if form is Form.TIMER:
                 self._follow_timer(node, parent)
             case ast.AugAssign(target, ast.Add(), value) if value is node and form.is_text:
@@ -161,8 +180,6 @@ class _Flow:
             case ast.JoinedStr():
                 self.follow_value(parent, form)
             case ast.Subscript(value, ctx=ast.Store()) if value is node:
-                pass
-            case ast.Compare(ops=[ast.Is() | ast.IsNot()]):
                 pass
             case ast.Attribute():
                 self.follow_value(parent, self._get_member_form(parent, form))
@@ -200,6 +217,16 @@ class _Flow:
             case _:
                 raise _ComputationFound
 
+    def _keeps_time_of_day(self, node: ast.AST, parent: ast.AST, form: Form) -> bool:
+        """Return whether the value of `parent` differs within a day, given the whole reading `node`."""
+        match parent:
+            case ast.BinOp(left, ast.Sub(), right) if left is node:
+                offsets = filter(None, [right, *self._list_values(right)])
+                return any(time_of_day.is_partial_day(item, form is Form.TIMER) for item in offsets)
+            case ast.Compare(ops=[ast.Lt() | ast.LtE() | ast.Gt() | ast.GtE()]) if form is Form.READING:
+                return time_of_day.is_selection(self._index, parent)
+        return isinstance(parent, ast.Attribute) and parent.attr in time_of_day.FIELDS
+
     def _add_key(self, key: ast.AST) -> None:
         self._keys.add(str(key.value) if isinstance(key, ast.Constant) else None)
 
@@ -229,30 +256,70 @@ class _Flow:
         return Form.TEXT if form.is_text or member.attr in _FORMATTERS else Form.PART
 
     def _follow_uses(self, uses: Iterable[ast.AST] | None, form: Form) -> None:
-        if uses is None and form is not Form.TIMER:
+        if uses is None:
             raise _ComputationFound
-        for use in uses or ():
+        for use in uses:
             self.follow_value(use, form)
 
     def _follow_timer(self, node: ast.AST, parent: ast.AST) -> None:
         match parent:
             case ast.Call() if (name := get_callee_name(parent)) in _DATE_CONVERTERS:
                 self.follow_value(parent, Form.TEXT if name in _FORMATTERS else Form.PART)
-            case ast.Call() if get_callee_name(parent) in _CONVERTERS:
+            case ast.Call() if get_callee_name(parent) in _CONVERTERS | _NUMBER_FUNCTIONS:
                 self.follow_value(parent, Form.TIMER)
             case ast.BinOp(left, ast.Sub(), right) if left is node and self._is_age_or_file_time(right):
+                self.has_age = True
                 raise _ComputationFound
-            case ast.keyword(key):
-                self._follow_stored_timer(key)
+            case ast.BinOp(op=ast.Sub()) | ast.AugAssign(op=ast.Sub() | ast.Add()):
+                self.has_duration = True
+            case ast.BinOp(ast.Constant(str()), ast.Mod()) | ast.FormattedValue():
+                self.follow_value(parent, Form.TIMESTAMP)
+            case ast.BinOp() | ast.UnaryOp(ast.USub()) | ast.BoolOp():
+                self.follow_value(parent, Form.TIMER)
+            case ast.If() | ast.IfExp() | ast.UnaryOp(ast.Not()):
+                pass  # A Unix time is always true.
+            case ast.Compare(left, _, others) if all(
+                self._has_timer(item, set()) for item in (left, *others)
+            ):
+                self.has_duration = True
+            case ast.keyword(key) if isinstance(call := self._index.parents[parent], ast.Call):
+                if self._index.find_definition(call) or self._is_shown(call, Form.TIMER):
+                    self._follow_argument(call, node, Form.TIMER)
+                else:
+                    self.is_exposed |= get_callee_name(call) not in ("SimpleNamespace", "dict", "update")
+                    self._follow_stored_timer(key)
             case ast.Dict(keys, values) if node in values:
                 self._follow_stored_timer(getattr(keys[values.index(node)], "value", None))
             case ast.Call(ast.Attribute(owner, "append")):
                 self._follow_stored_timer(None, owner)
             case ast.List() | ast.Tuple() if isinstance(statement := self._index.parents[parent], ast.Assign):
                 self._follow_stored_timer(None, statement.targets[0])
+            case ast.List() | ast.Tuple():
+                self.follow_value(parent, Form.TIMESTAMP)
+            case ast.Call() if self._index.find_definition(parent):
+                self._follow_argument(parent, node, Form.TIMER)
+            case ast.Call():
+                self._follow_argument(parent, node, Form.TIMESTAMP)
+            case _:
+                raise _ComputationFound
+
+    def _has_timer(self, expression: ast.AST | None, visited: set[ast.AST]) -> bool:
+        """Return whether `expression` is derived from a timer, as a deadline is."""
+        for node in set(ast.walk(expression)) - visited if expression else ():
+            visited.add(node)
+            values = self._list_values(node)
+            if self._is_timer_call(node) or any(self._has_timer(item, visited) for item in values):
+                return True
+        return False
+
+    def _is_timer_call(self, node: ast.AST | None) -> bool:
+        return isinstance(node, ast.Call) and (
+            get_callee_name(node) in _TIMER_FUNCTIONS or ast.dump(node) == ast.dump(self._call)
+        )
 
     def _follow_return(self, function: ast.AST, form: Form) -> None:
-        if form is Form.TIMESTAMP and self._kind is TreeKind.NOTEBOOK and timestamps.is_task(function):
+        is_timestamp = form in (Form.TIMESTAMP, Form.TIMER)
+        if is_timestamp and self._kind is TreeKind.NOTEBOOK and timestamps.is_task(function):
             return
         if self._kind is TreeKind.NOTEBOOK:
             self._follow_uses(self._index.list_calls(function) or None, form)
@@ -305,7 +372,10 @@ class _Flow:
                 is_global = not self._index.find_function(target)
                 self.has_global |= is_global
                 self.is_exposed |= is_global and self._kind is TreeKind.MODULE and form is not Form.TIMER
-                self._follow_uses(self._index.list_uses(target), form)
+                self.is_exposed |= self._index.has_unknown_use(target)
+                uses = self._index.list_uses(target)
+                if not (uses is None and form is Form.TIMER and self._index.is_subtracted(target.id)):
+                    self._follow_uses(uses, form)
             case ast.Subscript(ast.Attribute(attr="attrs")) if form.is_text:
                 pass
             case ast.Attribute(owner, name) if form.is_text and (
@@ -333,12 +403,16 @@ class _Flow:
             match node:
                 case ast.Attribute(_, name, ast.Load()) | ast.Subscript(
                     _, ast.Constant(name), ast.Load()
-                ) if name == key:
+                ) if name == key and not self._is_called(node):
                     self.follow_value(node, Form.TIMER)
                 case ast.Subscript(value, _, ast.Load()) if owner and ast.unparse(value) == ast.unparse(
                     owner
                 ):
                     self.follow_value(node, Form.TIMER)
+
+    def _is_called(self, node: ast.AST) -> bool:
+        """A stored time is never called. The key "time" must not match `time.time`."""
+        return isinstance(call := self._index.parents[node], ast.Call) and call.func is node
 
     def _follow_container(self, owner: ast.Name, form: Form) -> None:
         """Follow a value that was inserted into the list or dictionary `owner`."""
@@ -423,7 +497,7 @@ class _Flow:
     def _is_age_or_file_time(self, node: ast.expr) -> bool:
         match node:
             case ast.Name(name):
-                return name in self._age_names or all(map(_is_age_expression, self._list_values(node)))
+                return name in self._age_names or all(map(self._is_age, self._list_values(node)))
             case ast.Attribute() | ast.Subscript() if ast.unparse(node) in self._age_names:
                 return True
             case ast.Attribute(attr=key) | ast.Subscript(slice=ast.Constant(str(key))) if (
@@ -434,7 +508,11 @@ class _Flow:
                 return self._is_age_or_file_time(argument)
             case ast.Call():
                 return get_callee_name(node) not in {*_TIMER_FUNCTIONS, "timestamp"}
-        return isinstance(node, ast.Constant) or _is_age_expression(node)
+        return isinstance(node, ast.Constant) or self._is_age(node)
+
+    def _is_age(self, node: ast.AST | None) -> bool:
+        """`1000 * time.time()` has the syntax of an age."""
+        return _is_age_expression(node) and not self._has_timer(node, set())
 
     def _is_stored_timer(self, key: str) -> bool:
         """Return whether the tree stores a reading of the clock in an attribute or item named `key`."""
@@ -450,9 +528,7 @@ class _Flow:
                         b for a, b in zip(keys, items, strict=True) if getattr(a, "value", None) == key
                     )
         return any(
-            _is_call_of(item, *_TIMER_FUNCTIONS)
-            for value in values
-            for item in (value, *self._list_values(value))
+            self._is_timer_call(item) for value in values for item in (value, *self._list_values(value))
         )
 
 

@@ -10,8 +10,15 @@ from collections.abc import Callable, Iterable, Sequence
 
 from recell.formats.cached_property import cached_property
 from recell.formats.digest import hash_parts
-from recell.tracing.dates.flow import Form, TreeKind, follow_reading
-from recell.tracing.dates.scopes import SyntaxIndex
+from recell.tracing.dates.flow import Form, TreeKind, Verdict, follow_reading
+from recell.tracing.dates.scopes import SyntaxIndex, get_callee_name
+
+# These stand for all readings in the notebook's functions, which a process pool may call unobserved.
+POOL_CALL_NAMES = {Form.READING: "pool-readings", Form.TIMER: "pool-timers"}
+CLOCK_NAMES = {
+    Form.READING: ("asctime", "ctime", "gmtime", "localtime", "now", "today", "utcnow"),
+    Form.TIMER: ("time",),
+}
 
 # A reading in any other statement, such as the condition of an `if`, is a computation.
 _SIMPLE_STATEMENTS = (ast.Assign, ast.AnnAssign, ast.AugAssign, ast.Expr, ast.Return)
@@ -37,13 +44,13 @@ class NotebookVersion:
 
     def __init__(self, statements: Iterable[ast.stmt]) -> None:
         self._index = SyntaxIndex(ast.Module(list(statements), []))
-        self._verdicts: dict[tuple[str, Form], list[bool]] = {}
+        self._verdicts: dict[tuple[str, Form], list[Verdict]] = {}
 
-    def list_stamp_verdicts(self, call_name: str, form: Form) -> list[bool]:
-        """Return, for each call named `call_name`, whether its result is only a stamp."""
+    def list_verdicts(self, call_name: str, form: Form) -> list[Verdict]:
+        """Return the verdict of each call named `call_name`."""
         if (key := (call_name, form)) not in self._verdicts:
             self._verdicts[key] = [
-                follow_reading(self._index, call, form, TreeKind.NOTEBOOK) is not None
+                follow_reading(self._index, call, form, TreeKind.NOTEBOOK)
                 for call in self._calls.get(call_name, ())
             ]
         return self._verdicts[key]
@@ -54,6 +61,12 @@ class NotebookVersion:
         for node in self._index.parents:
             if isinstance(node, ast.Call):
                 calls.setdefault(name_call(self._index, node), []).append(node)
+                for form, names in CLOCK_NAMES.items():
+                    if (
+                        get_callee_name(node) in names
+                        and self._index.find_scope(node) is not self._index.module
+                    ):
+                        calls.setdefault(POOL_CALL_NAMES[form], []).append(node)
         return calls
 
 
@@ -68,8 +81,15 @@ class NotebookCode:
 
     def is_stamp(self, call_name: str, form: Form) -> bool:
         """Return whether no version computes with `call_name`. An absent call is a stamp only as a timer."""
-        verdicts = [version.list_stamp_verdicts(call_name, form) for version in self.list_versions()]
-        return (form is Form.TIMER or bool(verdicts and verdicts[0])) and all(map(all, verdicts))
+        verdicts = [version.list_verdicts(call_name, form) for version in self.list_versions()]
+        is_known = form is Form.TIMER or bool(verdicts and verdicts[0])
+        return is_known and not any(item.is_computation for items in verdicts for item in items)
+
+    def uses_time_of_day(self, call_name: str, form: Form) -> bool:
+        verdicts = (
+            item for version in self.list_versions() for item in version.list_verdicts(call_name, form)
+        )
+        return any(item.uses_time_of_day for item in verdicts)
 
 
 notebook_code = NotebookCode()

@@ -12,7 +12,11 @@ from recell.tracing.dates.flow import Form
 from recell.tracing.dates.notebook_code import notebook_code
 
 LOCAL_ZONE = "local"
+UTC_ZONE = "0"
+# The last word in the subject of a task's reading. A worker has no notebook to find `uses_time_of_day` in.
+TASK_MARKER = "task"
 
+_OTHER_TIME = b"another time of day"
 _DATE_LENGTH = len("YYYY-MM-DD")
 
 
@@ -35,9 +39,17 @@ def observe_date(subject: str, formatted_time: str) -> Observation:
 def is_date_input(observation: Observation) -> bool:
     """Return False if the present notebook uses the reading of `observation` only as a stamp."""
     match observation.subject.split():
-        case [_, call_name, form_name]:
+        case [_, call_name, form_name, *_]:
             return not notebook_code.is_stamp(call_name, Form[form_name])
     return True
+
+
+def uses_time_of_day(subject: str) -> bool:
+    """Return whether the present notebook computes with the time of day of a cell's reading `subject`."""
+    match subject.split():
+        case [_, call_name, form_name]:
+            return notebook_code.uses_time_of_day(call_name, Form[form_name])
+    return False
 
 
 def is_current_date(observation: Observation) -> bool:
@@ -46,6 +58,8 @@ def is_current_date(observation: Observation) -> bool:
 
 def get_date_state(observation: Observation) -> bytes:
     """Return the present state of `observation`. That of a stamp never changes."""
+    if uses_time_of_day(observation.subject):  # It was saved before a later cell did.
+        return _OTHER_TIME
     date = _read_date(observation)
     return date if date == observation.state or is_date_input(observation) else observation.state
 

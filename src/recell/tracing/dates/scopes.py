@@ -5,6 +5,8 @@ import itertools
 import re
 from collections.abc import Iterable, Iterator
 
+from recell.formats.cached_property import cached_property
+
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
 _COMPREHENSIONS = (ast.DictComp, ast.GeneratorExp, ast.ListComp, ast.SetComp)
 _NAMESPACE_FUNCTIONS = {"globals", "locals", "vars"}
@@ -13,6 +15,7 @@ _EVALUATORS = {
     *("eval", "evaluate", "exec", "query"),
     *("__recell_magic__", "getoutput", "run_cell_magic", "run_line_magic", "system"),
 }
+_RUN_MAGIC = re.compile(r"%run\b|^run$")
 
 
 class SyntaxIndex:
@@ -46,6 +49,24 @@ class SyntaxIndex:
             return None
         uses = _list_loads(self._select_code(target, is_forward=True), target.id, target)
         return uses and [use for use in uses if not self._is_shadowed(use, target)]
+
+    def has_unknown_use(self, target: ast.Name) -> bool:
+        """Return whether code that the tree lacks may load the value that is assigned to `target`."""
+        calls = self._unknown_calls
+        return bool(calls) and not calls.isdisjoint(_walk_nodes(self._select_code(target, is_forward=True)))
+
+    @cached_property
+    def _unknown_calls(self) -> set[ast.AST]:
+        return set(filter(_runs_unknown_code, self.parents))
+
+    def is_subtracted(self, name: str) -> bool:
+        """Return whether the variable `name` is subtracted anywhere, as the start of a timer is."""
+        operands = (
+            node.right
+            for node in self.parents
+            if isinstance(node, ast.BinOp) and isinstance(node.op, ast.Sub)
+        )
+        return any(isinstance(node, ast.Name) and node.id == name for node in operands)
 
     def list_all_uses(self, name: str, function: ast.AST | None) -> list[ast.Name] | None:
         """Return the loads of the variable `name` of `function`, or of that global, or None if unknown."""
@@ -225,6 +246,16 @@ def _is_local_name(name: str, function: ast.AST) -> bool:
 def _is_rebinding(statement: ast.AST, name: str) -> bool:
     """Return whether `statement` is an assignment that always gives `name` a new value."""
     return isinstance(statement, ast.Assign) and any(_binds_name(item, name) for item in statement.targets)
+
+
+def _runs_unknown_code(node: ast.AST) -> bool:
+    """Return whether `node` evaluates a computed string, or runs a file in the notebook's namespace."""
+    if not (isinstance(node, ast.Call) and node.args and get_callee_name(node) in _EVALUATORS):
+        return False
+    match node.args[0]:
+        case ast.Constant(str(text)):
+            return bool(_RUN_MAGIC.search(text))
+    return get_callee_name(node) in ("eval", "exec", "query")
 
 
 def _may_look_up_name(call: ast.Call, name: str) -> bool:

@@ -6,7 +6,7 @@ import re
 from recell.tracing.dates.scopes import get_callee_name
 
 # The hour alone does not count, because `%Y%m%d%H` names a forecast cycle.
-_TIME_FIELD = re.compile(r"%[MRSTXcfrs]")
+TIME_FIELD = re.compile(r"%[MRSTXcfrs]")
 _FIELD_WITH_SELECTOR = re.compile(r"\{\w*[.:\[]")
 _MIN_TIMESTAMP_LENGTH = len("YYYY-MM-DD HH:MM")
 
@@ -15,7 +15,7 @@ def has_time_field(template: ast.AST | None) -> bool:
     """Return whether `template` is a literal `strftime` format with minutes or seconds."""
     match template:
         case ast.Constant(str(text)) | ast.JoinedStr([ast.Constant(str(text))]):
-            return bool(_TIME_FIELD.search(text))
+            return bool(TIME_FIELD.search(text))
     return False
 
 

@@ -11,31 +11,40 @@ import inspect
 import itertools
 import linecache
 import numbers
+import re
 import sys
 import time
 from types import CodeType, FrameType, MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
 
 from recell.formats.module_names import get_package
+from recell.formats.trace import View
 from recell.libraries.import_hooks import call_after_import
 from recell.libraries.native_types import patch_class_method, patch_constructor
 from recell.libraries.patching import Function, replace_function
-from recell.tracing.dates.flow import MIN_AGE, Form, TreeKind, follow_reading, is_assigned_to_global
-from recell.tracing.dates.notebook_code import name_call
-from recell.tracing.dates.readings import LOCAL_ZONE, format_time, truncate_to_date
+from recell.tracing.dates import programs, time_of_day
+from recell.tracing.dates.flow import MIN_AGE, Form, TreeKind, follow_reading
+from recell.tracing.dates.notebook_code import CLOCK_NAMES, POOL_CALL_NAMES, name_call
+from recell.tracing.dates.readings import (
+    LOCAL_ZONE,
+    TASK_MARKER,
+    UTC_ZONE,
+    format_time,
+    truncate_to_date,
+    uses_time_of_day,
+)
 from recell.tracing.dates.scopes import SyntaxIndex
 from recell.tracing.hooks.callers import is_library_code
 from recell.tracing.hooks.time_travel import support_time_machine
-from recell.tracing.recording.access_log import NoteKind
-from recell.tracing.scope import add_note, is_recording, state, suspend_tracing
+from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
+from recell.tracing.scope import add_note, is_recording, mark_volatile, state, suspend_tracing
 
-_UTC_ZONE = "0"
 _DATE_KEYWORDS = ("now", "today")
 # By function of `time`: the zone and form of its result, and the number of arguments that supply a time.
 _TIME_FUNCTIONS = {
     "time": (LOCAL_ZONE, Form.TIMER, 1),
     "localtime": (LOCAL_ZONE, Form.READING, 1),
-    "gmtime": (_UTC_ZONE, Form.READING, 1),
+    "gmtime": (UTC_ZONE, Form.READING, 1),
     "asctime": (LOCAL_ZONE, Form.TEXT, 1),
     "ctime": (LOCAL_ZONE, Form.TEXT, 1),
     "strftime": (LOCAL_ZONE, Form.TEXT, 2),
@@ -44,6 +53,11 @@ _ARGUMENT_TYPES = frozenset({float, int, str, tuple, time.struct_time, type(None
 
 _MIN_UNIX_TIME = 10**9
 _TASK_RUNNERS = ("dask", "recell")
+# The names of a pickled function's code are short strings, each after its length and before a memo opcode.
+_PICKLED_NAMES = {
+    form: re.compile(rb"\x8c.(%s)\x94" % "|".join(names).encode(), re.DOTALL)
+    for form, names in CLOCK_NAMES.items()
+}
 
 _read_seconds = time.time
 
@@ -54,6 +68,8 @@ class _Usage(NamedTuple):
     is_computation: bool = False
     call_name: str = ""
     returned_forms: frozenset[Form] = frozenset()
+    is_unresolved: bool = False
+    uses_time_of_day: bool = False
 
 
 # The descriptors of slots and of the fields of named tuples.
@@ -103,9 +119,28 @@ def install_date_hooks() -> None:
     for name, properties in _TIME_FUNCTIONS.items():
         replace_function("time", name, functools.partial(_wrap_time_function, *properties))
     patch_class_method(datetime.datetime, "now", functools.partial(_read_datetime, LOCAL_ZONE))
-    patch_class_method(datetime.datetime, "utcnow", functools.partial(_read_datetime, _UTC_ZONE))
+    patch_class_method(datetime.datetime, "utcnow", functools.partial(_read_datetime, UTC_ZONE))
     patch_class_method(datetime.date, "today", functools.partial(_read_datetime, LOCAL_ZONE))
     call_after_import("numpy", _patch_numpy)
+
+
+def record_pool_readings(message: Any) -> None:
+    """A pool's process has no hooks, so each clock function in the pickled `message` counts as called."""
+    for form, pattern in _PICKLED_NAMES.items():
+        if pattern.search(message):
+            _add_reading(LOCAL_ZONE, f"{POOL_CALL_NAMES[form]} {form.name}", _read_seconds(), has_time=False)
+
+
+def complete_date_readings(log: AccessLog, view: View, start_time: float, is_task: bool) -> None:
+    """Add the readings of programs to `log`, and make it volatile if any code uses their time of day."""
+    for command in log.commands:
+        if (resolution := programs.get_resolution(command)) is programs.Resolution.TIME_OF_DAY:
+            log.mark_volatile(time_of_day.REASON)
+        elif resolution is programs.Resolution.DATE:
+            zone = UTC_ZONE if programs.is_utc(command) else _get_zone(LOCAL_ZONE, start_time, is_task, view)
+            log.notes.add(Note(NoteKind.DATE, zone, truncate_to_date(format_time(zone, start_time))))
+    if any(note.kind is NoteKind.DATE and uses_time_of_day(note.subject) for note in log.notes):
+        log.mark_volatile(time_of_day.REASON)
 
 
 def _wrap_time_function(zone: str, form: Form, full_count: int, original: Function) -> Function:
@@ -135,7 +170,8 @@ def _read_datetime(zone: str, original: Function, /, *arguments: Any, **keywords
         has_time = isinstance(reading, datetime.datetime)
         if has_time and (offset := reading.utcoffset()) is not None:
             zone = str(int(offset.total_seconds()))
-        _record_library_reading(sys._getframe(1).f_back, zone, seconds, has_time)
+        # `Timestamp.now`, which parses the keywords in a column too, always passes a time zone or None.
+        _record_library_reading(sys._getframe(1).f_back, zone, seconds, has_time, bool(arguments))
     return reading
 
 
@@ -147,7 +183,7 @@ def _create_datetime64(original: Function, /, *arguments: Any, **keywords: Any) 
     """numpy reads the clock in C."""
     if state.view is not None and arguments and _is_date_keyword(arguments[0]):
         has_time = arguments[0].lower() == "now"
-        zone = _UTC_ZONE if has_time else LOCAL_ZONE
+        zone = UTC_ZONE if has_time else LOCAL_ZONE
         _record_library_reading(sys._getframe(1).f_back, zone, _read_seconds(), has_time)
     return original(*arguments, **keywords)
 
@@ -158,13 +194,15 @@ def _is_date_keyword(value: object) -> bool:
     return isinstance(value, str) and value.lower() in _DATE_KEYWORDS
 
 
-def _record_library_reading(frame: FrameType | None, zone: str, seconds: float, has_time: bool) -> None:
+def _record_library_reading(
+    frame: FrameType | None, zone: str, seconds: float, has_time: bool, has_zone_argument: bool = False
+) -> None:
     """A reading by pandas counts if it parses "today" or "now" for user code."""
     is_requested, function_name = True, ""
     if frame is not None and is_library_code(frame.f_code):
         if _get_frame_package(frame) != "pandas":
             return
-        is_requested = False
+        is_requested = has_zone_argument
         while frame is not None and is_library_code(frame.f_code) and frame.f_code.co_name != "<module>":
             is_requested = is_requested or any(map(_is_date_keyword, frame.f_locals.values()))
             function_name, frame = frame.f_code.co_name, frame.f_back
@@ -185,11 +223,26 @@ def _record_reading(
         for returned_form in usage.returned_forms:
             _record_reading(frame and frame.f_back, returned_form, zone, seconds, has_time)
     elif (usage is not None or form is not Form.TIMER) and is_recording():
-        if zone == LOCAL_ZONE and state.staging_directory and not (state.view and "TZ" in state.view.environ):
-            zone = str(time.localtime(seconds).tm_gmtoff)  # The client's machine may be in another zone.
-        subject = f"{zone} {usage.call_name} {form.name}" if usage and usage.call_name else zone
-        formatted_time = format_time(zone, seconds)
-        add_note(NoteKind.DATE, subject, formatted_time if has_time else truncate_to_date(formatted_time))
+        if usage and usage.uses_time_of_day:
+            mark_volatile(time_of_day.REASON)
+        form = Form.UNRESOLVED_TIMER if usage and usage.is_unresolved else form
+        _add_reading(
+            zone, f"{usage.call_name} {form.name}" if usage and usage.call_name else "", seconds, has_time
+        )
+
+
+def _add_reading(zone: str, call: str, seconds: float, has_time: bool) -> None:
+    """`call` has the names of the call and of its Form, or is empty if the date is an input in any case."""
+    zone = _get_zone(zone, seconds, is_task := bool(state.staging_directory), state.view)
+    subject = " ".join(filter(None, [zone, call, TASK_MARKER if call and is_task else ""]))
+    formatted_time = format_time(zone, seconds)
+    add_note(NoteKind.DATE, subject, formatted_time if has_time else truncate_to_date(formatted_time))
+
+
+def _get_zone(zone: str, seconds: float, is_task: bool, view: View | None) -> str:
+    if zone == LOCAL_ZONE and is_task and not (view and "TZ" in view.environ):
+        return str(time.localtime(seconds).tm_gmtoff)  # The client's machine may be in another zone.
+    return zone
 
 
 def _get_frame_package(frame: FrameType) -> str:
@@ -217,13 +270,13 @@ def _analyze_call(frame: FrameType, form: Form) -> _Usage:
     is_main = dict.get(frame.f_globals, "__name__") == "__main__"
     is_cell = is_main and form is not Form.TIMER
     kind = TreeKind.CELL if is_cell else TreeKind.MODULE
-    forms = follow_reading(index, calls[0], form, kind, _VariablesWithAges(frame))
-    if forms is not None:
-        is_global_timer = is_main and form is Form.TIMER and is_assigned_to_global(index, calls[0])
-        if is_global_timer and not forms and (call_name := name_call(index, calls[0])):
-            return _Usage(is_computation=True, call_name=call_name)
-        return _Usage(returned_forms=frozenset(forms))
-    return _Usage(is_computation=True, call_name=name_call(index, calls[0]) if is_cell else "")
+    verdict = follow_reading(index, calls[0], form, kind, _VariablesWithAges(frame))
+    call_name = name_call(index, calls[0]) if is_main and not verdict.has_age else ""
+    if verdict.is_computation:
+        return _Usage(True, call_name, frozenset(), form is Form.TIMER, verdict.uses_time_of_day)
+    if form is Form.TIMER and verdict.has_global and call_name and not verdict.returned_forms:
+        return _Usage(is_computation=True, call_name=call_name)
+    return _Usage(returned_forms=verdict.returned_forms)
 
 
 def _read_source(frame: FrameType) -> str:

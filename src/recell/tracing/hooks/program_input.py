@@ -9,6 +9,7 @@ import weakref
 from typing import Any
 
 from recell.tracing.environment.programs import find_command_variables, is_text
+from recell.tracing.hooks.dates import record_pool_readings
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.hooks.pool_inputs import record_pool_use
 from recell.tracing.recording.access_log import NoteKind
@@ -54,6 +55,8 @@ def _record_input(data: object) -> None:
 
 def _send_message(original: Function, connection: Any, data: Any) -> Any:
     record_pool_use()
+    if is_recording():
+        record_pool_readings(data)
     if is_recording() and _PICKLED_ACCESS.search(data):
         for name in [b"*", *_PICKLED_NAME.findall(data)]:
             add_note(NoteKind.VARIABLE, os.fsdecode(name))

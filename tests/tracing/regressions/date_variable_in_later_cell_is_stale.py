@@ -10,10 +10,10 @@ as a read at run time:
 --notebook  `%run report.ipynb`
 --control reads `today` by name in that cell too.
 
-Cause (read from the code): `_may_look_up_name` (tracing/dates/scopes.py) searches only the string literals
-inside the call of an evaluator or magic. Without a visible use, `NotebookCode.is_stamp` takes the reading for a
-stamp, although the later cell's record lists `today` among its reads.
+Cause: only the string literals inside the call of an evaluator or magic were searched for the name.
 """
+
+# cases: --query --script --notebook
 
 from tests.support.scenarios.environment_changes import select_date
 from tests.support.scenarios.reference import Run, compare_with_reference

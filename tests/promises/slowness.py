@@ -20,7 +20,10 @@ _POLL_INTERVAL = 0.1
 
 @contextlib.contextmanager
 def slow_down_node(cluster, node_id: str, resource: str, delay: float) -> Iterator[None]:
-    """Delay each durable write ("disk") or sent message ("link"), or stop the process repeatedly ("cpu")."""
+    """Delay each durable write ("disk") or sent message ("link"), or stop the process repeatedly ("cpu").
+
+    With "loop", the event loop computes for `delay` seconds in one step, once.
+    """
     marker = cluster.path / DELAY_MARKER.format(node_id=node_id, resource=resource)
     is_finished, pid = threading.Event(), cluster.get_pid(node_id)
 
@@ -45,7 +48,7 @@ def patch_store_node() -> None:
     node_files = [Path(argument) for argument in sys.orig_argv if "/nodes/store-" in argument]
     if not node_files:
         return
-    delays = {"disk": 0.0, "link": 0.0}
+    delays = {"disk": 0.0, "link": 0.0, "loop": 0.0}
 
     def poll_markers() -> None:
         while True:
@@ -60,6 +63,23 @@ def patch_store_node() -> None:
     threading.Thread(target=poll_markers, daemon=True).start()
     _delay_writes(delays)
     _delay_messages(delays)
+    _occupy_loop(delays)
+
+
+def _occupy_loop(delays: dict[str, float]) -> None:
+    from recell.execution.queue.task_queue import TaskQueue
+
+    advance_time, previous_delay = TaskQueue.advance_time, 0.0
+
+    def advance_slowly(*arguments):
+        nonlocal previous_delay
+        end_time = time.monotonic() + (0.0 if previous_delay else delays["loop"])
+        previous_delay = delays["loop"]
+        while time.monotonic() < end_time:
+            pass
+        advance_time(*arguments)
+
+    TaskQueue.advance_time = advance_slowly
 
 
 def _delay_writes(delays: dict[str, float]) -> None:

@@ -14,6 +14,7 @@ from recell.cluster.coordinator_factory import open_coordinator
 from recell.cluster.exchange_service import ExchangeService
 from recell.cluster.gc.client import COLLECTOR_NAME
 from recell.cluster.gc.services import create_maintenance_services
+from recell.cluster.replication.busy_reports import BusyReporter
 from recell.cluster.replication.holdings import claim_disk
 from recell.cluster.running_cells import RunningCellService
 from recell.cluster.store_service import StoreService
@@ -77,6 +78,7 @@ async def add_store_services(
     )
     if config.replicas > 1:
         services.add(FailoverReserve(store, storage, Path(node.data_dir)))
+        services.add(BusyReporter(unguarded_coordinator, node.id))
     credentials = filter(None, (config.credential, config.coordinator.credential))
     authorities = tuple(item.authority for item in credentials)
     profiles = services.add(ProfileService(Path(node.data_dir, "profiles.sqlite")))

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from recell.cluster.concurrency import Notifier, run_concurrently
 from recell.cluster.coordinator import Coordinator
 from recell.cluster.placement import NodeId, Placement
+from recell.cluster.replication.busy_reports import BUSY_PREFIX
 from recell.cluster.replication.failure_detector import FailureDetector
 from recell.cluster.replication.messages import Heartbeat, HeartbeatReply
 from recell.cluster.replication.planner import plan_placement
@@ -76,11 +77,14 @@ class Controller:
         """Raises ClusterUnavailableError unless this node holds the lease afterwards."""
         lease = Lease(self._tracker.node_id, self._tracker.member.address, self._detector.generations)
         snapshot = await self._coordinator.transact(
-            {LEASE_KEY: expected_revision}, {LEASE_KEY: msgspec.msgpack.encode(lease)}
+            {LEASE_KEY: expected_revision}, {LEASE_KEY: msgspec.msgpack.encode(lease)}, [BUSY_PREFIX]
         )
         if snapshot is None:
             raise ClusterUnavailableError("another node holds the controller lease")
         self._lease_revision = snapshot.revision
+        for node_id, record in snapshot.select_prefix(BUSY_PREFIX).items():
+            if record.revision > expected_revision:
+                self._detector.record_busy_report(node_id)
 
     async def run(self) -> None:
         """Raises ClusterUnavailableError when the term ends."""

@@ -13,6 +13,8 @@ from recell.cluster.replication.messages import DiskMark, FinalMark, Heartbeat
 FAILURE_TIMEOUT = 2.0
 # The timeout for a node whose connection closed, or that stopped renewing the controller lease.
 SUSPECT_TIMEOUT = 0.6
+# A node that reports being busy stays up for this long after its last heartbeat, in case its loop is endless.
+MAX_BUSY_DURATION = 30.0
 # A new controller needs this much longer for each member, all of which connect at once.
 HANDSHAKE_TIME_PER_MEMBER = 0.02
 
@@ -30,6 +32,8 @@ class FailureDetector:
         self._controller_id = controller_id
         self._initial_deadline = FAILURE_TIMEOUT + HANDSHAKE_TIME_PER_MEMBER * member_count
         self._deadlines: dict[NodeId, float] = {}
+        self._heartbeat_times: dict[NodeId, float] = {}
+        self._busy_deadlines: dict[NodeId, float] = {}
         # The positions, in the order of arrival, of the first and the last two heartbeats of each boot.
         self._arrival_numbers = itertools.count()
         self._first_arrivals: dict[NodeId, int] = {}
@@ -46,12 +50,20 @@ class FailureDetector:
                 self._first_arrivals[node_id] = self._last_arrivals[node_id]
             self.heartbeats[node_id] = heartbeat
             self._deadlines[node_id] = self.time + FAILURE_TIMEOUT
+            self._heartbeat_times[node_id] = self.time
             for node, generation in {
                 **heartbeat.witnessed_generations,
                 node_id: heartbeat.generation,
             }.items():
                 self.generations[node] = max(self.generations.get(node, 0), generation)
             self._record_marks(heartbeat)
+
+    def record_busy_report(self, node_id: NodeId) -> None:
+        """Excuse the missed heartbeats and probes of `node_id`. It does not return if it has timed out."""
+        is_endless = self.time - self._heartbeat_times.get(node_id, 0.0) > MAX_BUSY_DURATION
+        if self.time < self._get_deadline(node_id) and not is_endless:
+            self._busy_deadlines[node_id] = self.time + FAILURE_TIMEOUT
+            self._deadlines[node_id] = max(self._get_deadline(node_id), self.time + FAILURE_TIMEOUT)
 
     def suspect_node(self, node_id: NodeId) -> None:
         self._deadlines[node_id] = min(self._get_deadline(node_id), self.time + SUSPECT_TIMEOUT)
@@ -145,15 +157,19 @@ class FailureDetector:
         self, live: Mapping[str, NodeId], members: Mapping[NodeId, Member]
     ) -> set[NodeId]:
         """Return a small set of nodes without which all others in `live` (by boot id) reach each other."""
+        busy_ids = {node_id for node_id, deadline in self._busy_deadlines.items() if self.time < deadline}
+        up_ids = {node_id for node_id, member in members.items() if member.is_up}
         failed_probes = {
             (node_id, live[boot_id])
             for node_id, heartbeat in self.heartbeats.items()
             for boot_id in heartbeat.unreachable_boot_ids
             if boot_id in live and heartbeat.member.boot_id in live
+            # A node that is down is probed until it answers. Its report must not bring it back earlier.
+            if busy_ids.isdisjoint((node_id, live[boot_id])) or not up_ids >= {node_id, live[boot_id]}
         }
         machines = {node_id: heartbeat.member.machine for node_id, heartbeat in self.heartbeats.items()}
         machines |= {node_id: member.machine for node_id, member in members.items()}
-        down_ids = {node_id for node_id in machines if node_id not in members or not members[node_id].is_up}
+        down_ids = machines.keys() - up_ids
         # Keeping only the first choice would take out the partners of one unreachable node, one by one.
         return min(
             (self._cover_links(failed_probes, machines, preferred_ids) for preferred_ids in (down_ids, ())),

@@ -11,7 +11,7 @@ from recell.execution.queue.usage import Usage
 # After this many seconds without a lease by their holder, calls no longer yield to the user's other lanes.
 MAX_HOLDER_WAIT = 2.0
 # An event examines this many lanes, divided equally among the users, but the minimum for each user.
-MAX_ACTIVE_LANE_COUNT = 192
+MAX_ACTIVE_LANE_COUNT = 96
 MIN_ACTIVE_LANES_PER_USER = 24
 
 

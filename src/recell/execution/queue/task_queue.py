@@ -564,11 +564,12 @@ class TaskQueue:
                 backlog.is_rerouted = True
                 for waiter in backlog.waiters:
                     calls |= waiter.calls
+        if not calls:
+            return
         for holder, route in self.caches.route_calls(calls, self.workers).items():
             if holder and self.workers.may_be_idle(holder):
                 self._assign_route(holder, route)
-        if calls:
-            self.workers.schedule_holder_wakes(lane)
+        self.workers.schedule_holder_wakes(lane)
 
     def _expire_proxied_tasks(self, elapsed: float) -> None:
         for proxy in list(self._proxies.values()):

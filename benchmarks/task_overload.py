@@ -12,7 +12,10 @@ import argparse
 import collections
 import multiprocessing
 import os
+import re
+import signal
 import statistics
+import threading
 import time
 from concurrent.futures import ProcessPoolExecutor
 
@@ -23,6 +26,7 @@ from benchmarks.harness import check_equal, print_record
 from benchmarks.store_probes import get_store_statuses, start_patched_cluster
 from benchmarks.task_overload_job import create_result
 from tests.promises.slowness import slow_down_node
+from tests.support.cluster import wait_until
 
 POLL_INTERVAL = 0.01
 
@@ -48,6 +52,25 @@ def run_jobs(task_count: int, duration: float, rate: float, concurrency: int) ->
     return intervals
 
 
+def pause_node(cluster, duration: float) -> None:
+    """Stop store-1 for `duration` seconds once the overload has built up, and time its failover."""
+
+    def count_failovers() -> int:
+        return sum(
+            path.read_text().count("store-1 is down") for path in cluster.path.glob("logs/store-*.log")
+        )
+
+    time.sleep(8)
+    first_count, start_time = count_failovers(), time.monotonic()
+    os.kill(pid := cluster.get_pid("store-1"), signal.SIGSTOP)
+    try:
+        wait_until(lambda: count_failovers() > first_count, 120)
+        print_record("task_overload", failover_seconds=round(time.monotonic() - start_time, 1))
+        time.sleep(max(start_time + duration - time.monotonic(), 0))
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--factor", type=float, default=2)
@@ -57,6 +80,7 @@ def main() -> None:
     parser.add_argument("--tasks", type=int, default=12, help="per job")
     parser.add_argument("--core", type=int, default=max(os.sched_getaffinity(0)))
     parser.add_argument("--step-seconds", type=float, default=0, help="then occupy each node's event loop")
+    parser.add_argument("--pause-seconds", type=float, default=0, help="then pause a node under overload")
     options = parser.parse_args()
     with (
         start_patched_cluster(3, options.workers) as cluster,
@@ -96,8 +120,14 @@ def main() -> None:
         for node in cluster.config.store_nodes if options.step_seconds else ():
             with slow_down_node(cluster, node.id, "loop", options.step_seconds):
                 run_phase(f"long step of {node.id}", options.step_seconds + 5, concurrency=2)
+        if options.pause_seconds:
+            (pauser := threading.Thread(target=pause_node, args=[cluster, options.pause_seconds])).start()
+            run_phase("overload with a paused node", options.seconds, rate=options.factor * peak)
+            pauser.join()
         run_phase("after", 5, rate=options.clients)
-        print_record("task_overload", share_of_peak=round(throughput / peak, 2))
+        logs = "".join(path.read_text() for path in cluster.path.glob("logs/store-*.log"))
+        down_nodes = re.findall(r"store node (\S+) is down", logs)
+        print_record("task_overload", share_of_peak=round(throughput / peak, 2), declared_down=down_nodes)
 
 
 if __name__ == "__main__":

@@ -34,3 +34,11 @@ def test_one_fault_in_probation_doubles_the_quarantine_up_to_a_limit():
     now += (1 + PROBATION_FACTOR) * MAX_DURATION
     quarantine.record_fault(FAULT, now)
     assert (quarantine.is_active(now), quarantine.describe(now)) == (False, "")
+
+
+def test_withdrawal_ends_only_a_quarantine_that_one_stall_began():
+    for faults, is_expected in [([Fault("f hung", is_conclusive=True)], False), ([FAULT] * 3, True)]:
+        quarantine = Quarantine()
+        for fault in [*faults, Fault("", task_count=0, is_withdrawal=True)]:
+            quarantine.record_fault(fault, 0)
+        assert (quarantine.is_active(1), bool(quarantine.describe(1))) == (is_expected, is_expected)

@@ -246,3 +246,18 @@ def test_tasks_share_a_comparison_of_absent_paths_only_if_it_began_after_their_l
         queue.add_worker(Peer(paths), protocol.WorkerInfo(name, 1, {}, host=name[0]))
     queries = WorkerQueries(queue, lambda: queue)
     asyncio.run(run_comparisons())
+
+
+@pytest.mark.parametrize(("later_stalled_count", "expected"), [(5, [False]), (6, [False, True])])
+def test_first_stall_of_an_overload_is_withdrawn_once_others_follow(later_stalled_count, expected):
+    workers = [f"{chr(ord('a') + index)}1" for index in range(50)]
+    driver = HealthDriver(*workers)
+    driver.report_stall("a1")
+    assert driver.list_takers("b1") == ["b1"]
+    assert driver.end_race("b1")
+    for worker in workers[-later_stalled_count:]:
+        driver.queue.workers.update_condition(worker, protocol.WorkerCondition(has_stalled=True))
+    for _ in range(2):
+        driver.queue.advance_time(0.1)
+        driver.read_outbox()
+    assert [fault.is_withdrawal for _, fault in driver.faults] == expected

@@ -214,11 +214,15 @@ class EndRaceRequest(msgspec.Struct, array_like=True):
 
 
 class Fault(msgspec.Struct, array_like=True):
-    """`task_count` tasks went wrong on one worker and not on its peers. One that `is_conclusive` suffices."""
+    """`task_count` tasks went wrong on one worker and not on its peers. One that `is_conclusive` suffices.
+
+    One that `is_withdrawal` cancels a conclusive one, whose cause has since shown on many machines.
+    """
 
     reason: str
     task_count: int = 1
     is_conclusive: bool = False
+    is_withdrawal: bool = False
 
 
 class ExtraSlotOffer(msgspec.Struct, array_like=True):

@@ -29,6 +29,8 @@ QUARANTINE_LIMIT_DIVISOR = 3
 # only while at most this many machines, and half of all, have had one. Up to this fraction, it is a fault.
 MAX_ISOLATED_HOST_COUNT = 2
 MAX_SICK_HOST_FRACTION = 0.1
+# Such a quarantine ends if more than that fraction have had a stall within this many seconds.
+STALL_REVIEW_DURATION = 30.0
 
 
 class WorkerHealth:
@@ -37,10 +39,13 @@ class WorkerHealth:
         self._outbox = outbox
         self._counters = counters
         self._faulty_ages: dict[str, float] = {}  # The seconds since the last fault, by node id.
+        self._isolated_stall_ages: dict[WorkerRecord, float] = {}
 
     def advance_time(self, elapsed: float) -> None:
         ages = self._faulty_ages.items()
         self._faulty_ages = {node_id: age + elapsed for node_id, age in ages if age < FAULT_MEMORY_DURATION}
+        if self._isolated_stall_ages:
+            self._review_isolated_stalls(elapsed)
 
     def record_failure(self, task: TaskSet, lane: Lane, failure: TaskFailure) -> None:
         """Add the attempt of the claimant to the history of `task`."""
@@ -77,14 +82,29 @@ class WorkerHealth:
 
         This queue sees too few of the stalls, so it counts those that the workers announce to all queues.
         """
+        is_isolated, is_rare = self._classify_stalls(lane.suspects)
+        if lane.has_few_suspects and (is_isolated or is_rare):
+            self.report_fault(worker, Fault(reason, is_conclusive=is_isolated))
+            if is_isolated:
+                self._isolated_stall_ages[worker] = 0.0
+
+    def _review_isolated_stalls(self, elapsed: float) -> None:
+        """The first stalls of an overload look isolated. Withdraw their faults once the others follow."""
+        ages = self._isolated_stall_ages.items()
+        self._isolated_stall_ages = {item: age + elapsed for item, age in ages if age < STALL_REVIEW_DURATION}
+        if not any(self._classify_stalls(())):
+            withdrawal = Fault("", task_count=0, is_withdrawal=True)
+            self._outbox.faults += [(item.peer, withdrawal) for item, _ in ages if not item.is_lost]
+            self._isolated_stall_ages = {}
+
+    def _classify_stalls(self, suspects: Collection[str]) -> tuple[bool, bool]:
+        """Return whether the machines with a stall, or with one of `suspects`, are isolated, and rare."""
         hosts = {item.info.host for item in self._workers}
-        stalled_hosts = self._workers.find_hosts(lane.suspects).union(
+        stalled_hosts = self._workers.find_hosts(suspects).union(
             item.info.host for item in self._workers if item.condition.has_stalled
         )
         is_isolated = len(stalled_hosts) <= min(MAX_ISOLATED_HOST_COUNT, max(len(hosts) // 2, 1))
-        is_rare = len(stalled_hosts) <= MAX_SICK_HOST_FRACTION * len(hosts)
-        if lane.has_few_suspects and (is_isolated or is_rare):
-            self.report_fault(worker, Fault(reason, is_conclusive=is_isolated))
+        return is_isolated, len(stalled_hosts) <= MAX_SICK_HOST_FRACTION * len(hosts)
 
     def report_fault(self, worker: WorkerRecord, fault: Fault) -> None:
         self._counters["worker_faults_total"] += fault.task_count

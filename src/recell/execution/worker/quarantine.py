@@ -22,6 +22,8 @@ class Quarantine:
         self._duration = 0.0
         self._end_time = self._decay_time = float("-inf")
         self._fault_weight = self._task_weight = 0.0
+        # The end time and duration that a withdrawal restores, if one fault began the present quarantine.
+        self._previous_period: tuple[float, float] | None = None
 
     def is_active(self, now: float) -> bool:
         return now < self._end_time
@@ -39,11 +41,15 @@ class Quarantine:
         self._task_weight = self._task_weight * decay + task_count
 
     def record_fault(self, fault: Fault, now: float) -> None:
+        if fault.is_withdrawal:
+            self._end_time, self._duration = self._previous_period or (self._end_time, self._duration)
+            return
         if self.is_active(now):  # Its task began before the quarantine.
             return
         self.record_tasks(0, now)
         self._fault_weight += fault.task_count
         min_weight = max(MIN_FAULT_WEIGHT, MIN_FAULT_FRACTION * self._task_weight)
+        previous_period = self._end_time, self._duration
         if self._is_on_probation(now):
             self._duration = min(2 * self._duration, MAX_DURATION)
         elif fault.is_conclusive or self._fault_weight >= min_weight:
@@ -51,6 +57,7 @@ class Quarantine:
         else:
             return
         self.count += 1
+        self._previous_period = previous_period if fault.is_conclusive else None
         self._reason, self._end_time, self._fault_weight = fault.reason, now + self._duration, 0.0
 
     def _is_on_probation(self, now: float) -> bool:

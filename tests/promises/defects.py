@@ -58,14 +58,14 @@ def lose_write_batches() -> None:
         if random.random() < BATCH_LOSS_PROBABILITY:
             raise ConnectionLostError("injected loss of a write batch or its receipt")
 
-    def initialize_with_losses(self, sender, kind, stream_id, send_batch):
+    def initialize_with_losses(self, sender, kind, stream_id, send_batch, *arguments):
         async def send_with_losses(batch):
             raise_random_loss()
             receipt = await send_batch(batch)
             raise_random_loss()
             return receipt
 
-        initialize(self, sender, kind, stream_id, send_with_losses)
+        initialize(self, sender, kind, stream_id, send_with_losses, *arguments)
 
     WriteStream.__init__ = initialize_with_losses
 

@@ -16,6 +16,7 @@ from recell.fingerprint.environment import (
     get_providers,
     get_version,
 )
+from recell.fingerprint.unscanned_packages import hash_unscanned_package, is_unscanned
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.formats.untraced_files import read_untraced, stat_untraced
@@ -33,13 +34,13 @@ _imported_digests: dict[tuple[str | None, ...], bytes] = {}
 
 
 def can_have_edits(package: str) -> bool:
-    return package not in _UNEXAMINED_PACKAGES and bool(get_providers(package))
+    return package not in _UNEXAMINED_PACKAGES and bool(get_providers(package) or is_unscanned(package))
 
 
 def hash_edits(package: str) -> bytes:
     """Return a digest of the files of `package` that differ from its RECORD, or b"" if none does.
 
-    Once the package is imported, the result stays the same.
+    All files of an unscanned package count. Once the package is imported, the result stays the same.
     """
     if not can_have_edits(package):
         return b""
@@ -79,6 +80,8 @@ def preload_records() -> None:
 
 
 def _hash_present_edits(package: str) -> bytes:
+    if unscanned_digest := hash_unscanned_package(package):
+        return unscanned_digest
     parts = []
     for metadata_directory in map(get_metadata_directory, get_providers(package)):
         try:

@@ -25,7 +25,7 @@ ALL_MODULES = "*"
 PYTHON = "python"
 PYTHON_VERSION = f"{sys.version_info.major}.{sys.version_info.minor}"
 
-_SITE_DIRECTORY_NAMES = ("site-packages", "dist-packages")
+SITE_DIRECTORY_NAMES = ("site-packages", "dist-packages")
 _UNVERSIONED_PACKAGES = {
     *sys.stdlib_module_names,
     "recell",
@@ -34,6 +34,8 @@ _UNVERSIONED_PACKAGES = {
     "",
 } - STANDARD_LIBRARY_PACKAGES.keys()
 _METADATA_SUFFIXES = (".dist-info", ".egg-info")
+# The lines of RECORD that differ between installations of one build: bytecode, paths, scripts and metadata.
+_SITE_SPECIFIC_RECORD = re.compile(r"[^,]*\.(pyc|pth),|(\.\./)*bin/|[^/]*\.dist-info/")
 
 
 class _Distribution(NamedTuple):
@@ -60,14 +62,14 @@ def get_library_directories() -> tuple[str, ...]:
     directories = [
         path
         for path in map(os.path.abspath, sys.path)
-        if os.path.basename(path) in _SITE_DIRECTORY_NAMES
-        or (path in configured and any(name.endswith(".dist-info") for name in _list_directory(path)))
+        if os.path.basename(path) in SITE_DIRECTORY_NAMES
+        or (path in configured and any(name.endswith(".dist-info") for name in list_directory(path)))
     ]
     return (*dict.fromkeys(directories), os.path.dirname(os.__file__))
 
 
 def is_library_path(path: str) -> bool:
-    return any(f"{os.sep}{name}{os.sep}" in path for name in _SITE_DIRECTORY_NAMES) or any(
+    return any(f"{os.sep}{name}{os.sep}" in path for name in SITE_DIRECTORY_NAMES) or any(
         path.startswith(directory + os.sep) for directory in get_library_directories()
     )
 
@@ -177,8 +179,9 @@ def get_version(distribution_name: str) -> str | None:
         distribution, "INSTALLER"
     ):
         return distribution.version
-    code_lines = re.findall(r"(?m)^.*\.(?:py|so),.*$", _read_metadata(distribution, "RECORD"))
-    return f"{distribution.version} (build {hash_parts(*map(str.encode, sorted(code_lines))).hex()[:12]})"
+    lines = _read_metadata(distribution, "RECORD").splitlines()
+    content_lines = sorted(itertools.filterfalse(_SITE_SPECIFIC_RECORD.match, lines))
+    return f"{distribution.version} (build {hash_parts(*map(str.encode, content_lines)).hex()[:12]})"
 
 
 def get_metadata_directory(distribution_name: str) -> str:
@@ -192,8 +195,12 @@ def find_plugins(group: str) -> list[tuple[str, str]]:
 
 def list_module_files(package: str) -> list[str]:
     """Return the files of the top-level module `package` in the library directories, without importing it."""
+    return list_entry_files(_find_module_entries(package))
+
+
+def list_entry_files(entries: Iterable[str]) -> list[str]:
     paths = []
-    for entry in _find_module_entries(package):
+    for entry in entries:
         files = [os.path.join(parent, name) for parent, _, names in os.walk(entry) for name in names]
         paths += files if os.path.isdir(entry) else [entry]
     return sorted(path for path in paths if "/__pycache__/" not in path)
@@ -205,7 +212,11 @@ def hash_module(package: str) -> bytes:
         return hash_parts(repr(get_installed_versions()).encode())
     if not _find_module_entries(package):
         return b""
-    return hash_parts(*map(hash_file, [] if get_providers(package) else list_module_files(package)))
+    return hash_files([] if get_providers(package) else list_module_files(package))
+
+
+def hash_files(paths: Iterable[str]) -> bytes:
+    return hash_parts(*map(hash_file, paths))
 
 
 def get_installed_versions() -> dict[str, str]:
@@ -355,13 +366,25 @@ def _scan_distributions() -> dict[str, _Distribution]:
     _scanned_modification_times[:] = read_modification_times()
     scan_conda_packages()
     for directory in get_library_directories()[:-1]:
-        for entry in sorted(_list_directory(directory)):
+        for entry in sorted(list_directory(directory)):
             if entry.endswith(_METADATA_SUFFIXES):
-                name, version, *_ = *entry.rpartition(".")[0].split("-"), "unknown"
-                distribution = _Distribution(version, os.path.join(directory, entry))
-                if normalize_name(name) not in _hidden_distributions:
-                    distributions.setdefault(normalize_name(name), distribution)
+                name, version, *_ = *entry.rpartition(".")[0].split("-"), ""
+                path = os.path.join(directory, entry)
+                # Without any version, its modules count by their files.
+                if (version := version or _read_version(path)) and normalize_name(
+                    name
+                ) not in _hidden_distributions:
+                    distributions.setdefault(normalize_name(name), _Distribution(version, path))
     return distributions | _replaced_distributions
+
+
+def _read_version(metadata_path: str) -> str:
+    """Return the version in a metadata directory or file, or "" if it has none."""
+    for path in (f"{metadata_path}/PKG-INFO", f"{metadata_path}/METADATA", metadata_path):
+        with contextlib.suppress(OSError):
+            if match := re.search(rb"(?m)^Version: *(\S+)", read_untraced(path)):
+                return match[1].decode(errors="replace")
+    return ""
 
 
 @functools.cache
@@ -417,7 +440,7 @@ def _read_entry_points() -> dict[str, list[tuple[str, str]]]:
 def _index_directory(directory: str, modification_time: int) -> dict[str, list[str]]:
     """Map the name of each top-level module in `directory` to its entries."""
     index: dict[str, list[str]] = {}
-    for entry in sorted(_list_directory(directory)):
+    for entry in sorted(list_directory(directory)):
         if entry.isidentifier() or entry.endswith((".py", ".pyc", ".so")):
             index.setdefault(entry.partition(".")[0], []).append(os.path.join(directory, entry))
         elif match := re.match(r"(?:__editable__\.|_editable_impl_|_)?(\w+).*\.pth$", entry):
@@ -427,17 +450,24 @@ def _index_directory(directory: str, modification_time: int) -> dict[str, list[s
 
 def _find_module_entries(package: str) -> list[str]:
     for directory in () if package in hidden_packages else get_library_directories()[:-1]:
-        with contextlib.suppress(OSError):
-            if entries := _index_directory(directory, stat_untraced(directory).st_mtime_ns).get(package):
-                return entries
+        if entries := find_entries(directory, package):
+            return entries
     return []
+
+
+def find_entries(directory: str, package: str) -> list[str]:
+    """Return the paths in `directory` that make up the top-level module `package`."""
+    try:
+        return _index_directory(directory, stat_untraced(directory).st_mtime_ns).get(package, [])
+    except OSError:
+        return []
 
 
 def normalize_name(name: str) -> str:
     return name.lower().replace("_", "-").replace(".", "-")
 
 
-def _list_directory(path: str) -> list[str]:
+def list_directory(path: str) -> list[str]:
     try:
         return os.listdir(path)
     except OSError:

@@ -25,6 +25,7 @@ from recell.tracing.hooks.identity import install_identity_hooks
 from recell.tracing.hooks.imports import install_import_hooks
 from recell.tracing.hooks.installation import install_installation_hooks
 from recell.tracing.hooks.libraries import install_library_hooks
+from recell.tracing.hooks.library_data import resolve_package_data
 from recell.tracing.hooks.metadata import install_metadata_hooks
 from recell.tracing.hooks.network import install_network_hooks
 from recell.tracing.hooks.numba_compiler import install_numba_hooks
@@ -159,6 +160,7 @@ class Tracer:
         if log and log.killed_programs:
             record_killed_programs(log)
         if log and self._view:
+            resolve_package_data(log)
             complete_date_readings(log, self._view, self._start_time, bool(self._staging_prefix))
         if state.s3_outputs:
             state.s3_outputs.update_log(log := log or AccessLog())

@@ -20,10 +20,12 @@ from recell.notebook.libraries.objects import LibraryObjects
 from recell.notebook.records import Import
 from recell.notebook.replay.lineage import UNHASHED_CHANGE
 from recell.notebook.variables.value_description import describe_value
+from recell.tracing.environment.library_graph import add_registered_modules
 from recell.tracing.library_state.containers import NAMESPACE, Items
 from recell.tracing.library_state.nodes import Difference, Node, compute_difference, is_literal, list_path
 from recell.tracing.library_state.sections import Change
 from recell.tracing.library_state.watch import IMPORT_EPOCH
+from recell.tracing.scope import suspend_tracing
 
 
 class LibraryChanges:
@@ -109,7 +111,7 @@ class LibraryChanges:
         """Return the digest of the net change to each library, and of the patches to local modules."""
         packages = itertools.groupby(module_patches.items(), lambda item: get_package(item[0]))
         return {
-            get_library(package): self._hash_items(list(items)) for package, items in packages
+            get_library(package): self._hash_items(list(items), [package]) for package, items in packages
         } | self._hash_differences(
             {
                 node: difference
@@ -120,16 +122,24 @@ class LibraryChanges:
 
     def _hash_differences(self, differences: dict[Node, Difference]) -> dict[str, bytes]:
         items_by_library: dict[str, list[tuple[Any, ...]]] = {}
+        packages: dict[str, set[str]] = {}
         for node, difference in differences.items():
+            packages.setdefault(get_library(node.package), set()).add(node.package)
             path = tuple(item.key for item in list_path(node))
             items_by_library.setdefault(get_library(node.package), []).append((path, *difference))
-        return {library: self._hash_items(items) for library, items in items_by_library.items()}
+        return {
+            library: self._hash_items(items, packages[library]) for library, items in items_by_library.items()
+        }
 
-    def _hash_items(self, items: list[tuple[Any, ...]]) -> bytes:
+    def _hash_items(self, items: list[tuple[Any, ...]], packages: Iterable[str]) -> bytes:
+        """The digest only names a library's functions, so its version becomes an input of `packages`."""
         has_portable_paths = all(is_literal(item[0]) for item in items)
         if has_portable_paths:
             items.sort(key=lambda item: repr(item[0]))
         with self._objects.serialize_by_content():
             variable = describe_value(items, self._namespace).variable
         self.global_names.update(variable.global_names)
+        with suspend_tracing():
+            for package in packages:
+                add_registered_modules(package, variable.modules)
         return (has_portable_paths and variable.get_content_digest()) or UNHASHED_CHANGE

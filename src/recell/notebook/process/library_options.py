@@ -26,7 +26,8 @@ from recell.notebook.process.known_text import is_known_text
 from recell.notebook.records import CellRecord, Read, ReadKind
 from recell.notebook.state import State
 from recell.notebook.variables.packed_values import pack_values, unpack_values
-from recell.notebook.variables.value_description import search_references
+from recell.notebook.variables.value_description import describe_value, search_references
+from recell.tracing.environment.library_graph import add_registered_modules
 from recell.tracing.hooks.patching import Function, wrap_function
 from recell.tracing.library_state.nodes import ATOM_TYPES
 from recell.tracing.options import monitor
@@ -82,7 +83,9 @@ class LibraryOptions:
             if is_outdated or items != self._applied.get(package, {}):
                 __import__(package)
                 values = (unpack_values(value, self._namespace) for value in items.values())
-                self._set_options(package, {key: item for value in values for key, item in value.items()})
+                options = {key: item for value in values for key, item in value.items()}
+                self._set_options(package, options)
+                self._register_modules(package, options)
                 self._applied[package] = items
         monitor.clear_accesses()
 
@@ -151,6 +154,7 @@ class LibraryOptions:
                     option = subtract_options({key: options[key]}, defaults)
                     self._check_secrets(package, option, source)
                     packed = pack_values(option, self._namespace)
+                    self._register_modules(package, option)
                 except SerializationError as error:
                     report_unsaved(f"set a library option that cannot be saved ({error})")
                     packed, self._defaults[package][key] = b"", options[key]
@@ -161,6 +165,12 @@ class LibraryOptions:
             self._applied[package] = {name: value for name, value in applied.items() if value}
             changes |= settings
         return changes
+
+    def _register_modules(self, package: str, options: Options) -> None:
+        """A setting names a library's function, which an upgrade of that library leaves equal."""
+        if values := [value for value in options.values() if type(value) not in ATOM_TYPES]:
+            with suspend_tracing():
+                add_registered_modules(package, describe_value(values, self._namespace).variable.modules)
 
     def _list_applied_values(self, package: str) -> dict[str, bytes]:
         return {name.partition("/")[2]: value for name, value in self._applied.get(package, {}).items()}

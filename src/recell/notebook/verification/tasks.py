@@ -10,6 +10,7 @@ time. A task that then differs or fails may have needed others, and is repeated 
 """
 
 import asyncio
+import itertools
 import math
 import random
 from collections.abc import Callable, Iterable
@@ -22,22 +23,25 @@ from msgspec.structs import replace
 from recell.client.background import ResultProducers
 from recell.client.batch import Batch
 from recell.client.dask.summaries.records import SUMMARY_TABLE_NAME
-from recell.client.resolver import Resolver
+from recell.client.failures import InputMismatchError
+from recell.client.resolver import MAX_RETRY_COUNT, Resolver
 from recell.client.session import Session
 from recell.client.task_entries import look_up_tasks
 from recell.execution.messages import Call, Outcomes, TaskGroup, Volatile
+from recell.fingerprint.environment import get_version
 from recell.formats.content import NO_CONTENT, Content, get_digest
 from recell.formats.digest import Digest
 from recell.formats.entry import NONDETERMINISTIC, Entry
 from recell.formats.records import load_record, load_records
 from recell.formats.task_tree import TaskTable
-from recell.formats.trace import EffectKind, Effects, Observation
+from recell.formats.trace import EffectKind, Effects, Observation, ObservationKind
 from recell.formats.volatility import VolatileKind, VolatileReason
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.records import Message
 from recell.notebook.verification.comparison import compare_files, compare_outputs
 from recell.notebook.verification.files import DELETED, NotebookFiles, describe_effects, shorten_paths
 from recell.notebook.verification.report import CellVerification, Difference, Request
+from recell.tracing.environment.library_inputs import unpack_observations
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.scope import suspend_thread
 
@@ -248,6 +252,12 @@ class SamplingResolver(Resolver):
     def _accept_outcome(self, batch: Batch, task: _Task, outcome: Volatile) -> Content | None:
         """Return the result with which to continue, or None if `task` must be repeated."""
         fresh, effects = outcome.entry, load_record(self._store, outcome.entry.effects, Effects)
+        if versions := self._find_other_versions(fresh):
+            batch.require_versions(versions)
+            batch.retry_counts[task.index] += 1
+            if batch.retry_counts[task.index] < MAX_RETRY_COUNT:
+                return None
+            raise InputMismatchError(f"No worker ran {batch.name} with this client's versions: {versions}")
         self._result.has_unseeded_draws |= bool(fresh.flags & NONDETERMINISTIC)
         if task.saved:
             differences = _compare_task(batch, (task.saved.result, fresh.result), (task.effects, effects))
@@ -266,6 +276,17 @@ class SamplingResolver(Resolver):
             task.effects = effects
         self._install_files(batch, [task])
         return (task.saved or fresh).result
+
+    def _find_other_versions(self, entry: Entry) -> dict[str, str]:
+        """Return the installed version, or "", of each distribution of which `entry` has used another one."""
+        observations = load_record(self._store, entry.observations, list[Observation])
+        packed = (item for item in observations if item.kind is ObservationKind.LIBRARIES)
+        return {
+            item.subject: version
+            for item in itertools.chain(observations, *map(unpack_observations, packed))
+            if item.kind is ObservationKind.DISTRIBUTION
+            and (version := get_version(item.subject) or "").encode() != item.state
+        }
 
     def _install_files(self, batch: Batch, tasks: list[_Task]) -> None:
         if files := [file for task in tasks for file in task.effects.files]:

@@ -125,6 +125,15 @@ def add_library_input(module_name: str, kind: ObservationKind, subject: str) -> 
         _usages.clear()
 
 
+def add_registered_modules(package: str, module_names: Iterable[str]) -> None:
+    """Record that `package` holds functions or objects of `module_names`, to which no import of its leads."""
+    if names := {name for name in module_names if get_package(name) not in {package, *VERSIONLESS_PACKAGES}}:
+        own_subjects = find_usage(frozenset([package])).subjects
+        for kind, subject in find_usage(frozenset(names)).subjects - own_subjects:
+            if kind in (ObservationKind.DISTRIBUTION, ObservationKind.EDITS, ObservationKind.MODULE):
+                add_library_input(package, kind, subject)
+
+
 def take_imports() -> list[tuple[str, str]]:
     """Return (importer, module) for the new imports that affect only the work that made them.
 

@@ -61,6 +61,7 @@ _APPLICATION_NAME = re.compile(
 )
 _CREDENTIAL_NAME = re.compile(r"credential|token|secret|cookie|rclone", re.IGNORECASE)
 _DATA_SUFFIX = re.compile(r"\.(nc4?|h5|hdf5?|zarr|gri?b2?|csv|parquet|np[yz]|tiff?|geojson|shp)/")
+_CODE_OR_METADATA = re.compile(r"\.(pyc?|pth|so[.\d]*)$|/__pycache__|\.(dist|egg)-info(/|$)")
 _IGNORED_SUFFIXES = ("/.ncrc/", "/.daprc/", "/.dodsrc/")  # netCDF's connection settings
 # What process pools and MPI create in /dev/shm and the temporary directory.
 _POOL_NAME_PREFIXES = ("sem.", "psm_", "pym-", "pymp-", "__KMP", "joblib_memmapping_folder_", "mpich_shm_")
@@ -135,6 +136,10 @@ class PathPolicy(msgspec.Struct, frozen=True):
             or _CREDENTIAL_NAME.search(relative_path)
             or "/__pycache__" in path
         )
+
+    def is_package_data(self, path: str) -> bool:
+        """Return whether the untracked `path` may be a file of an installed package that is no module."""
+        return path.startswith(self.library_prefixes) and not _CODE_OR_METADATA.search(path)
 
     def contains_root(self, path: str) -> bool:
         """Return whether `path` is a root, or an ancestor of a root or of an ignored directory."""

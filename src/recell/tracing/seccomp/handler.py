@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from recell.formats.trace import ObservationKind
 from recell.formats.volatility import VolatileKind
 from recell.tracing.environment.programs import POOL_PROCESS, remove_inherited_arguments
 from recell.tracing.files.states import get_status
@@ -209,6 +210,13 @@ class SyscallHandler:
             path = self._read_any_path(call, 0)
             if f"{path}/".startswith(prefixes) and not os.path.lexists(path):
                 self.recorder.log.notes.add(Note(NoteKind.ABSENT_IGNORED_PATH, path))
+
+    def _record_package_data(self, call: Call, flags: int) -> None:
+        """`resolve_package_data` replaces this note by one about the package."""
+        raw_path, directory = call.read_path(0)
+        path = os.path.normpath(os.path.join(directory, raw_path))
+        if not flags & os.O_DIRECTORY and self.recorder.policy.is_package_data(path) and is_utf8(path):
+            self.recorder.log.notes.add(Note(NoteKind.LIBRARY_INPUT, path, ObservationKind.FILE.name))
 
     def _handle_metadata(self, call: Call) -> int | None:
         if self.recorder.keeps_changes_staged and self._names_real_entry(call):
@@ -486,6 +494,7 @@ class SyscallHandler:
                 self._handle_mknod(call)
             else:
                 self._record_ignored_lookup(call)
+                self._record_package_data(call, flags)
             return None
         self._overlay.is_writing = bool(flags & os.O_CREAT and flags & os.O_TRUNC and not flags & os.O_EXCL)
         if flags & os.O_CREAT and self._lacks_parent(path):

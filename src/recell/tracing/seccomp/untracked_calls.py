@@ -19,6 +19,7 @@ _PATH_INDEXES: dict[tuple[int | None, ...], int] = {
     for number, syscall in SYSCALLS.items()
     if syscall.operation in ("open", "probe")
 }
+_OPEN_NUMBERS = frozenset(number for number, syscall in SYSCALLS.items() if syscall.operation == "open")
 
 
 class UntrackedCalls:
@@ -42,14 +43,15 @@ class UntrackedCalls:
         except (KeyError, OSError):
             return False
         path, terminator, _ = data.partition(b"\0")
-        return self._is_untracked_path(path) if terminator else False
+        return self._is_untracked_path(path, notification[2] in _OPEN_NUMBERS) if terminator else False
 
 
-def _is_untracked_path(policy: PathPolicy, encoded_path: bytes) -> bool:
+def _is_untracked_path(policy: PathPolicy, encoded_path: bytes, is_open: bool) -> bool:
     path = encoded_path.decode("utf-8", "surrogateescape")
     is_normalized = path[:1] == "/" and not _REDUNDANT_COMPONENT.search(path)
     return (
         is_normalized
         and not path.startswith((NOTE_PREFIX, WORKING_DIRECTORY_PREFIX))
         and not (policy.is_tracked(path) or policy.is_library_file(path))
+        and not (is_open and policy.is_package_data(path))
     )

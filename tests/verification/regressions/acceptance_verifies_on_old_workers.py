@@ -8,10 +8,7 @@ Trigger: the user upgrades a package in the client's environment while the worke
 and the task reaches that package through an import inside a library function, as pandas reaches openpyxl or
 xarray a backend. --control upgrades the workers before the command. `recell verify` uses the same resolver.
 
-Cause (read from the code; the control confirms that the workers' version decides): only the packages that a
-task names select its worker. For the others, `Resolver` checks the observations of an executed attempt against
-the client's view. `SamplingResolver._accept_outcome` (notebook/verification/tasks.py) compares the attempt's
-result without that check, so the old version is compared with itself.
+Cause: a sampled attempt's result was compared without a check of the package versions that it had used.
 """
 
 from tests.support.scenarios.environment_changes import install_distribution
@@ -64,7 +61,8 @@ def accept_changed_version(site):
     if not IS_CONTROL:
         restart_cluster(site)
     output = site.run_command("run", "analysis.ipynb").get_summary()
-    return {"is_accepted": False, "output": "[3, 6, 9]"}, {
+    return {"is_accepted": False, "has_traceback": False, "output": "[3, 6, 9]"}, {
+        "has_traceback": "Traceback" in acceptance.stderr,
         "is_accepted": acceptance.returncode == 0,
         "output": output,
     }

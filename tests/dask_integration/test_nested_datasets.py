@@ -6,7 +6,9 @@ import pandas as pd
 import pytest
 import xarray as xr
 
+from recell.client.dask.graph import costs
 from recell.client.dask.hooks.nested_datasets import open_path_grid
+from recell.client.dask.submission import Submission
 
 pytestmark = [pytest.mark.usefixtures("session"), pytest.mark.filterwarnings("ignore::FutureWarning")]
 
@@ -50,6 +52,25 @@ def assert_equals_xarray(paths, **options):
 @pytest.mark.parametrize("name", OPTIONS)
 def test_options(tmp_path, name):
     assert_equals_xarray(write_grid(tmp_path, (2, 3)), **OPTIONS[name])
+
+
+@pytest.mark.parametrize("name", ["defaults", "preprocess", "index"])
+def test_files_open_during_translation_with_the_tasks_of_a_whole_plan(tmp_path, session, monkeypatch, name):
+    paths, early_counts, run_tasks = write_grid(tmp_path, (2, 4)), [], Submission.run_tasks
+    options = {"combine": "nested", "concat_dim": DIMENSIONS, "parallel": True} | OPTIONS[name]
+
+    def count_early_tasks(submission, *arguments, **options):
+        early_counts.append(sum(len(batch.results) for batch in submission.list_batches()))
+        return run_tasks(submission, *arguments, **options)
+
+    monkeypatch.setattr(Submission, "run_tasks", count_early_tasks)
+    with monkeypatch.context() as patch:
+        patch.setattr(costs, "WINDOW_LENGTH", 2)
+        assert_equals_xarray(paths, **OPTIONS[name])
+    with session.submitter.record_tasks() as log:
+        open_path_grid(xr.open_mfdataset, paths, **options)
+    assert early_counts[0] >= 4 and early_counts[-1] == 0
+    assert log.get_counts().executed == 0 < log.get_counts().reused
 
 
 def test_three_dimensions(tmp_path):

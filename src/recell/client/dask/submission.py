@@ -68,6 +68,7 @@ class Submission:
         self.uploads = ChunkUploads()
         self._saved_blocks = saved_blocks
         self._shared = shared
+        self._may_write = source.may_write
         self._annotations = Annotations(source.annotations)
         self._constants = ConstantTable()
         self._builder = StageBuilder(self._constants.captured, forbids_mutation=shared is not None)
@@ -83,7 +84,8 @@ class Submission:
         self._add_saved_results(window)
         self._submit_stages()
         # An outdated summary restarts the submission, whose random calls would then draw other samples.
-        nodes = select_window_nodes(window, self._builder.sources, allows_calls=not self._saved_blocks.layers)
+        allows_calls = not self._saved_blocks.layers
+        nodes = select_window_nodes(window, self._builder.sources, allows_calls, self._may_write)
         if not nodes:
             return nodes is not None
         window.nodes = nodes

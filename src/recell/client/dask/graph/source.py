@@ -156,6 +156,10 @@ def _add_argument(tasks: dict[DaskKey, Any], key: DaskKey, argument: Any) -> Das
     return key
 
 
+class WriteFreeGraph(dict[DaskKey, Any]):
+    """A graph whose builder guarantees that none of its steps stores blocks in the result of another."""
+
+
 class BlockProvider(Protocol):
     """The keys whose values are already saved (summaries/)."""
 
@@ -176,6 +180,7 @@ class GraphSource:
         self.saved_blocks: BlockProvider | None = None
         self.variable_names: set[str] = set()
         self.is_legacy = False
+        self.may_write = not isinstance(graph, WriteFreeGraph)
         self.high_level_graphs: list[HighLevelGraph] = []
         self._unread_layers: dict[Any, Any] = {}
         self._inner_layers: dict[str, InnerLayers] = {}

@@ -19,6 +19,7 @@ from dask._task_spec import List, Task, TaskRef
 from dask.utils import funcname
 from xarray.backends import api
 
+from recell.client.dask.graph.source import WriteFreeGraph
 from recell.client.dask.scheduler import dask_get
 from recell.fingerprint.adapters.xarray import FileCloser
 from recell.libraries.core import is_core
@@ -40,7 +41,7 @@ def open_path_grid(open_mfdataset: Function, /, *args: Any, **kwargs: Any) -> An
     combine_options.setdefault("combine_attrs", "override")  # `combine_nested` has another default.
     open_options = {"engine": arguments.get("engine"), "chunks": arguments.get("chunks") or {}}
     open_options |= arguments.get("kwargs", {})
-    graph: dict[Any, Any] = {}
+    graph = WriteFreeGraph()  # The first files are opened while the other tasks are planned.
 
     def add_task(function: Function, /, *operands: Any, **options: Any) -> Any:
         # `dask.delayed` would take 0.2 ms for each file, before any task starts.

@@ -8,7 +8,9 @@ from recell.client.dask.internals import is_finalize_key
 from recell.client.dask.planning.saved_nodes import has_shared_slices, is_tree_level
 
 
-def select_window_nodes(window: Graph, submitted: Container[Node], allows_calls: bool) -> list[Node] | None:
+def select_window_nodes(
+    window: Graph, submitted: Container[Node], allows_calls: bool, may_write: bool
+) -> list[Node] | None:
     """Return the nodes to plan for the newest nodes `window`, or None if the whole graph must be known."""
     kinds = {node.kind for node in window.nodes}
     if Kind.OPAQUE in kinds and not allows_calls:
@@ -19,8 +21,10 @@ def select_window_nodes(window: Graph, submitted: Container[Node], allows_calls:
     else:
         nodes = collect_unsaved_nodes([node for node in window.nodes if node.kind is Kind.OPAQUE], ())[0]
     calls = [node for node in nodes if node.kind >= Kind.OPAQUE]
+    if not all(node.kind is Kind.OPAQUE and not node.is_legacy for node in calls):
+        return None
     # A call that returns no block may turn out to be the target of a write, which stays in the client.
-    if not all(node.kind is Kind.OPAQUE and node.is_block and not node.is_legacy for node in calls):
+    if may_write and not all(node.is_block for node in calls):
         return None
     return None if has_shared_slices(nodes) or (calls and _has_shared_steps(nodes)) else nodes
 

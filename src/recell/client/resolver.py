@@ -54,6 +54,11 @@ MAX_TRANSIENT_RETRY_COUNT = 16
 MAX_EXPLAINED_CHANGES = 5
 MAX_EARLY_UPLOAD_SIZE = 64 * 1024
 MAX_EARLY_TREE_COUNT = 16
+# A round of matching costs several milliseconds whatever its length, and so do the lookups and submissions
+# that it releases. While a map has many unfinished tasks, short rounds start at most this often, in seconds.
+MATCHING_INTERVAL = 0.1
+MIN_DELAYING_TASK_COUNT = 256
+MAX_DELAYED_CANDIDATE_COUNT = 1024
 
 _TASK_PREFIX = make_key(EntryKind.TASK, b"")
 
@@ -86,6 +91,7 @@ class Resolver:
         # If GC reclaims one of these, the worker reports it missing and it is uploaded again.
         self._uploaded_functions: set[bytes] = set()
         self._is_matching = False
+        self._matching_timer: asyncio.TimerHandle | None = None
         self._publication_count = 0
         # For each task with a conflict: how many it has had, and the `_publication_count` at the last.
         self._conflicts: dict[tuple[int, int], tuple[int, int]] = {}
@@ -392,11 +398,21 @@ class Resolver:
         await self._enqueue_misses({batch: dict.fromkeys(indices, ())})
 
     def _start_matching(self) -> None:
-        if self._candidates and not self._is_matching:
-            self._is_matching = True
-            candidates, self._candidates = self._candidates, []
-            affected = ((candidate.batch, [candidate.index]) for candidate in candidates)
-            self._background.start_producer(self._match_candidates(candidates), affected)
+        if not self._candidates or self._is_matching:
+            return
+        if self._matching_timer:
+            if _can_delay_matching(self._candidates):
+                return
+            self._matching_timer.cancel()
+        self._matching_timer = self._store.loop.call_later(MATCHING_INTERVAL, self._end_matching_interval)
+        self._is_matching = True
+        candidates, self._candidates = self._candidates, []
+        affected = ((candidate.batch, [candidate.index]) for candidate in candidates)
+        self._background.start_producer(self._match_candidates(candidates), affected)
+
+    def _end_matching_interval(self) -> None:
+        self._matching_timer = None
+        self._start_matching()
 
     async def _match_candidates(self, candidates: list[Candidate]) -> None:
         try:
@@ -524,6 +540,14 @@ class Resolver:
             f"{candidate.worker or 'the worker'} saw state {change.state.hex()[:12]}). "
             "Mount the same data on both, or pass it as recell.File(path)"
         )
+
+
+def _can_delay_matching(candidates: list[Candidate]) -> bool:
+    """Return whether `candidates` are few, and none of them is among the last results of its batch."""
+    min_pending_count = len(candidates) + MIN_DELAYING_TASK_COUNT
+    return len(candidates) < MAX_DELAYED_CANDIDATE_COUNT and all(
+        candidate.batch.pending_count >= min_pending_count for candidate in candidates
+    )
 
 
 def _record_written_files(candidates: list[Candidate]) -> None:

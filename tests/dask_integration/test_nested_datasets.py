@@ -6,7 +6,7 @@ import pandas as pd
 import pytest
 import xarray as xr
 
-from recell.client.dask.graph import costs
+from recell.client.dask.graph import costs, source
 from recell.client.dask.hooks.nested_datasets import open_path_grid
 from recell.client.dask.submission import Submission
 
@@ -71,6 +71,24 @@ def test_files_open_during_translation_with_the_tasks_of_a_whole_plan(tmp_path, 
         open_path_grid(xr.open_mfdataset, paths, **options)
     assert early_counts[0] >= 4 and early_counts[-1] == 0
     assert log.get_counts().executed == 0 < log.get_counts().reused
+
+
+@pytest.mark.parametrize("name", ["defaults", "all", "preprocess"])
+def test_layers_of_equal_files_share_a_translation_with_the_same_tasks(tmp_path, session, monkeypatch, name):
+    options = {"combine": "nested", "concat_dim": DIMENSIONS, "parallel": True} | OPTIONS[name]
+    blocks = open_path_grid(xr.open_mfdataset, write_grid(tmp_path, (3, 4)), **options).tas.data
+    result = blocks.map_blocks(np.sort, dtype=float).cumsum(0) + blocks
+    loaded_layers, load_layer = [], source.load_for_translation
+    monkeypatch.setattr(
+        source, "load_for_translation", lambda item: loaded_layers.append(item) or load_layer(item)
+    )
+    np.testing.assert_array_equal(result.compute(), result.compute(scheduler="sync"))
+    shared_count = len(loaded_layers)
+    monkeypatch.setattr(source, "compute_signature", lambda packed: None)
+    with session.submitter.record_tasks() as log:
+        result.compute()
+    assert log.get_counts().executed == 0 < log.get_counts().reused
+    assert name == "all" or shared_count <= len(loaded_layers) - shared_count - 11
 
 
 def test_three_dimensions(tmp_path):

@@ -37,6 +37,7 @@ from recell.client.dask.graph.expressions import (
     encode_literal,
     is_mutable_literal,
 )
+from recell.client.dask.graph.layer_templates import LayerTemplate, compute_signature, find_key_patterns
 from recell.client.dask.graph.loaded_steps import refuse_unchecked_step, refuses_marks, remove_marks
 from recell.client.dask.graph.nodes import Constant, Grid, Node, Operation
 from recell.client.dask.graph.portable_paths import is_local_file_system, make_part_portable
@@ -201,6 +202,8 @@ class GraphSource:
         self._slice_operations: dict[tuple[Any, ...], Operation] = {}
         self._tree_operations: dict[tuple[Any, ...], Operation] = {}
         self._operations: dict[tuple[Any, ...], Operation] = {}
+        self._templates: dict[tuple[Any, ...], LayerTemplate | None] = {}
+        self._copied_definitions: dict[DaskKey, Definition] = {}
         self._add_graph(graph)
 
     def _add_graph(self, graph: Any) -> None:
@@ -242,13 +245,52 @@ class GraphSource:
         dependencies = layer.record.dependencies if type(layer) is SavedLayer else packed.dependencies
         if type(layer) is SavedLayer and refuses_marks.get() and name in inspect_segment(layer.segment):
             refuse_unchecked_step()
-        is_live = self._needs_live_layers and type(layer) is not SavedLayer
-        self._add_layer(name, layer if is_live else load_for_translation(layer))
+        is_plain = type(layer) is SavedLayer and not (
+            self._needs_live_layers or layer.segment.index.name_suffix
+        )
+        signature = compute_signature(packed) if is_plain else None
+        if signature and (template := self._templates.get(signature)):
+            self._copy_template(template, packed.names)
+        else:
+            is_live = self._needs_live_layers and type(layer) is not SavedLayer
+            self._add_layer(name, loaded_layer := layer if is_live else load_for_translation(layer))
+            if signature and signature not in self._templates:
+                self._templates[signature] = self._create_template(loaded_layer, packed.names)
         if not all(item in self._unread_layers or item in self._block_sizes for item in dependencies):
             self._list_inner_layers()
         for dependency in dependencies if packed.has_foreign_keys else ():
             if dependency in self._unread_layers:
                 self._read_layer(dependency)
+
+    def _create_template(self, layer: Any, names: list[str]) -> LayerTemplate | None:
+        """Return the template of the added one-task `layer`, unless its translation uses other layers."""
+        if names[0] in self._blockwise_layers and not layer.output_blocks:
+            key: DaskKey = (names[0], *[0] * len(layer.output_indices))
+        elif type(layer) is MaterializedLayer and type(self._tasks[key := next(iter(layer))]) is Task:
+            if self._tasks[key].func is _execute_subgraph:
+                return None
+        else:
+            return None
+        operation, operand_keys = self.define_key(key)
+        # A blockwise layer reaches an argument without indices through an alias.
+        targets = [
+            task.target if type(item) is object and type(task := self._tasks[item]) is Alias else item
+            for item in operand_keys
+        ]
+        patterns = find_key_patterns([key, *targets], names)
+        if operation is None or operation.is_data or not patterns or patterns[0][0]:
+            return None
+        grid = self.grids.get(names[0], ())
+        return LayerTemplate(operation, patterns, self._block_sizes[names[0]], grid, layer.annotations)
+
+    def _copy_template(self, template: LayerTemplate, names: list[str]) -> None:
+        key, *operand_keys = template.create_keys(names)
+        self._copied_definitions[key] = template.operation, operand_keys
+        self._block_sizes[names[0]] = template.block_size
+        if template.annotations:
+            self.annotations[names[0]] = template.annotations
+        if template.grid:
+            self.grids[names[0]] = template.grid
 
     def _list_inner_layers(self) -> None:
         while self._inner_layers:
@@ -282,7 +324,7 @@ class GraphSource:
             self._tasks.update(layer.mapping.items() if type(layer) is MaterializedLayer else layer)
 
     def __contains__(self, key: object) -> bool:
-        if key in self._tasks:
+        if key in self._tasks or key in self._copied_definitions:
             return True
         if (name := get_key_name(key)) in self._unread_layers:
             if self.saved_blocks and key in self.saved_blocks:
@@ -306,6 +348,8 @@ class GraphSource:
             ]
         if task is not _ABSENT:
             return (self._define_task if isinstance(task, GraphNode) else self._define_legacy_task)(key, task)
+        if definition := self._copied_definitions.get(key):
+            return definition
         name = key[0] if type(key) is tuple and key else None
         if name not in self._blockwise_definers:
             if name not in self._blockwise_layers:

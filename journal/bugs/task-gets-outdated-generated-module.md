@@ -9,7 +9,7 @@
 **Cause.** The client imports a task's local modules before the task starts.
 
 **Fix.** If the task's staged file or search path gives other content, the task repeats the import from that file. It fails if that would
-[lose the state of another module](repeated-import-is-refused.md). A write is not seen once the task has left staging.
+[lose the state of another module](repeated-import-is-refused.md). A write after the task had left staging [was missed](unstaged-task-imported-outdated-module.md) at first.
 
 **Test.** `test_task_imports_the_module_that_it_replaced` in `tests/execution/test_late_imports.py`.
 

@@ -288,6 +288,18 @@ def test_changed_configuration_file_or_shadowing_module_replaces_the_server(sess
     assert "the local cycler" in result.stderr
 
 
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_fork_does_not_keep_a_configuration_that_a_restored_cell_replaces(session, is_removed):
+    for index, font_size in enumerate([11, 11] if is_removed else [11, 22, 22, 11]):
+        cells = [
+            f"from pathlib import Path\nPath('matplotlibrc').write_text('font.size: {font_size}');",
+            "import matplotlib",
+            f"print({index}, matplotlib.rcParams['font.size'])",
+            *["Path('matplotlibrc').unlink()"] * is_removed,
+        ]
+        assert session.run(cells)[1].texts[2] == f"{index} {font_size}.0\n"
+
+
 def test_edited_module_or_installed_package_replaces_the_server(session):
     directory = session.project.root / "site-packages"
     directory.mkdir()

@@ -297,6 +297,7 @@ class Exclusions:
             volatile_inputs=await self._redact_observations(cell.volatile_inputs),
             updated_files=select_paths(cell.updated_files),
             import_inputs=select_paths(cell.import_inputs),
+            import_subjects={name: select_paths(paths) for name, paths in cell.import_subjects.items()},
             updatable_inputs=select_paths(cell.updatable_inputs),
             appended_files=select_paths(cell.appended_files),
         )

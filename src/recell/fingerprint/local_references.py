@@ -7,6 +7,7 @@ import sys
 import types
 from typing import Any
 
+from recell.fingerprint.binaries import hash_local_libraries
 from recell.fingerprint.code_analysis import SUBCLASSES
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
@@ -43,9 +44,12 @@ def reduce_local_reference(value: object, reference: object, encoder: Encoder) -
 
 
 def reduce_extension_reference(module_name: str, reference: object) -> Reduction | None:
-    """Add the file's digest to `reference` if the local module `module_name` is compiled."""
-    path = get_extension_path(sys.modules.get(module_name))
-    return make_call(verify_extension, reference, module_name, hash_file(path)) if path else None
+    """If the local module `module_name` is compiled, add the digests of its file and local libraries."""
+    if not (path := get_extension_path(sys.modules.get(module_name))):
+        return None
+    if library_digests := hash_local_libraries(path):
+        reference = make_call(select_first, reference, *library_digests)
+    return make_call(verify_extension, reference, module_name, hash_file(path))
 
 
 def verify_extension(value: Any, module_name: str, expected_digest: bytes) -> Any:

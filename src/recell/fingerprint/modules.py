@@ -1,20 +1,28 @@
 """Classification of modules. A library is identified by its version, a local module by its code."""
 
+import contextlib
 import importlib.util
+import os
 import sys
 import types
 from collections.abc import Iterator, Mapping
 from typing import Any
 
 from recell.fingerprint.environment import is_library_path
+from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
+from recell.formats.untraced_files import read_directly, stat_untraced
 
 MAIN_MODULE = "__main__"
 
 _is_local_by_path: dict[str, bool] = {}
 # By name, the files of the local modules that the client imported in place of a task's import statement.
 preimported_paths: dict[str, str] = {}
-# Those that the running task has imported.
+# By path, the digest of the content that the client last executed as a local module.
+source_digests: dict[str, bytes] = {}
+# The signatures that `preimported_paths` had when the running task began.
+initial_signatures: dict[str, tuple[int, ...]] = {}
+# The preimported modules that the running task has imported.
 checked_module_names: set[str] = set()
 # For each of them, the local modules that the same statement loaded. A task has only the unchanged ones.
 preimported_names: dict[str, list[str]] = {}
@@ -25,6 +33,22 @@ _initial_global_ids: dict[str, dict[str, int]] = {}
 def record_preimport(name: str, path: str, loaded_names: list[str]) -> None:
     preimported_paths[name], preimported_names[name] = path, loaded_names
     _initial_global_ids.update({item: _list_global_ids(item) for item in loaded_names})
+    with contextlib.suppress(OSError):  # A module in an archive has no file that a task could replace.
+        source_digests[path] = hash_source_file(path)
+
+
+def hash_source_file(path: str) -> bytes:
+    """Return the value for `source_digests` of the real file at `path`, without recording a read."""
+    return hash_parts(read_directly(os.path.abspath(path)))
+
+
+def read_signature(path: str) -> tuple[int, ...]:
+    """Return the stat fields of the real file at `path` that a write changes, or () if it is inaccessible."""
+    try:
+        status = stat_untraced(path)
+    except OSError:
+        return ()
+    return status.st_ino, status.st_ctime_ns, status.st_size
 
 
 def list_unchanged_modules(name: str) -> list[str]:

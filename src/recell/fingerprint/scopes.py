@@ -25,6 +25,7 @@ from recell.fingerprint.code_analysis import (
 )
 from recell.fingerprint.context import EncodingContext
 from recell.fingerprint.encoder import Encoder
+from recell.fingerprint.environment import is_library_path
 from recell.fingerprint.files import reduce_path
 from recell.fingerprint.late_modules import find_late_modules, resolve_statement
 from recell.fingerprint.late_references import find_used_names
@@ -209,7 +210,14 @@ def _is_encoded_by_value(module: types.ModuleType, encoder: Encoder) -> bool:
     name = module.__name__
     if name == MAIN_MODULE or type(module) is ModuleSnapshot or name not in sys.modules:
         return True
+    if sys.modules[name] is not module and _has_local_source(module):
+        return True  # Its name now leads to another module.
     return encoder.context.namespace is None and is_local_module(name) and not get_extension_path(module)
+
+
+def _has_local_source(module: types.ModuleType) -> bool:
+    path = object.__getattribute__(module, "__dict__").get("__file__")
+    return isinstance(path, str) and path.endswith(".py") and not is_library_path(path)
 
 
 def _capture_global(

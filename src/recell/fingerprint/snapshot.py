@@ -31,11 +31,14 @@ from recell.fingerprint.locators import Locator
 from recell.fingerprint.mapped_copies import reset_mapped_copies
 from recell.fingerprint.modules import (
     checked_module_names,
+    initial_signatures,
     is_user_module,
     list_unchanged_modules,
     preimported_names,
     preimported_paths,
+    read_signature,
     replace_modules,
+    source_digests,
 )
 from recell.fingerprint.objects import encode_value
 from recell.fingerprint.packed_settings import (
@@ -111,6 +114,7 @@ class _Trailer(msgspec.Struct, array_like=True):
     preimported_paths: dict[str, bytes] = {}
     encrypted_settings: bytes = b""
     preimported_names: dict[str, list[str]] = {}
+    source_digests: dict[str, bytes] = {}  # By the names of `preimported_paths`.
 
 
 def snapshot_function(
@@ -166,6 +170,9 @@ def _create_snapshot(
     }
     if trailer.preimported_paths:  # Those modules may import one that was preimported for another function.
         trailer.preimported_names = {name: list_unchanged_modules(name) for name in list(preimported_paths)}
+        trailer.source_digests = {
+            name: source_digests.get(preimported_paths[name], b"") for name in trailer.preimported_paths
+        }
     settings, trailer.encrypted_settings = split_settings(settings)
     trailer_data = msgspec.msgpack.encode(trailer)
     if previous and previous.environment != environment:
@@ -303,9 +310,12 @@ class LoadedFunction:
             preimported_paths.clear()
             for name, path in self._trailer.preimported_paths.items():
                 preimported_paths[name] = os.fsdecode(path)
+                source_digests[os.fsdecode(path)] = self._trailer.source_digests.get(name, b"")
             set_snapshot_classes(self._context.classes)
             set_constant_classes(() if self._trailer.is_stateful else self._context.classes.values())
             install_serializers(self._trailer.serializers)
+        if preimported_paths:
+            initial_signatures.update({path: read_signature(path) for path in preimported_paths.values()})
         for patch in self._patches:
             patch.adopt_value()
         return self._function

@@ -47,6 +47,8 @@ AUDITED_PACKAGES = SELF_CONTAINED_PACKAGES | frozenset(
     xskillscore yarl
     """.split()
 )
+# Their import lists each entry of `sys.path`, but only to find the installed distributions.
+DISTRIBUTION_SCANNERS = frozenset({"pkg_resources", "setuptools"})
 # These audited packages can read the variables of a caller, or replace a function until a block ends.
 REFLECTIVE_PACKAGES = frozenset("bdb cgitb inspect pdb rich traceback unittest".split())
 

@@ -92,6 +92,7 @@ class CellExecution:
         interpreter.assigned_environment.clear()
         interpreter.modules.record_initial_data()
         interpreter.modules.loaded_names.clear()
+        interpreter.modules.loads.clear()
         interpreter.modules.reloaded_names.clear()
         self.tracker = AccessTracker(interpreter.variables)
         self._duration = 0.0
@@ -242,12 +243,18 @@ class CellExecution:
         known_source = f"{self._source.text} {previews}".replace("\\n", "\n").replace("\\t", "\t")
         with use_value(cell_inputs, inputs):
             withhold_private_files(trace, view, lambda text: is_known_text(text, known_source))
+        import_input_settings = libraries.capture_import_inputs(
+            record, log or AccessLog(), trace, view, lambda: self._identify_inputs(trace)
+        )
         reasons = self._add_untraced_inputs(trace, libraries, variables, outputs, view)
         self._add_module_paths(record, trace, libraries, variables, view)
 
         if libraries.unsaved_changes:
             self._changes.add_patch(["sys"], *self._identify_inputs(trace))
-        record.settings = dict(sorted((settings | libraries.capture_lineages(record)).items()))
+        record.settings = dict(
+            sorted((settings | import_input_settings | libraries.capture_lineages(record)).items())
+        )
+        libraries.add_module_reads(record, self._source.text)
         variables.trees += capture_library_objects(
             record,
             self._state,
@@ -257,7 +264,9 @@ class CellExecution:
         )
         if record.used_libraries and MAX_CHEAP_DURATION <= self._duration < MAX_SPECULATIVE_DURATION:
             record.is_replayed_early = any(group.has_errors() for group in record.groups)
-        record.dependencies = resolve_reads(self._state, sorted(reads))
+        record.dependencies = resolve_reads(
+            self._state, sorted(reads), interpreter.process_settings.get_search_base()
+        )
         redact_variables = interpreter.process_settings.redact_variables
         with use_value(cell_inputs, inputs):
             record.imports = [
@@ -347,7 +356,7 @@ class CellExecution:
     def _find_volatile_reasons(self) -> list[VolatileReason]:
         reasons = list(map(VolatileReason, held_leases.take_volatile_reasons()))
         if reloaded_names := self._interpreter.modules.reloaded_names:
-            reasons.append(VolatileReason(f"reloaded module {', '.join(reloaded_names)}"))
+            reasons.append(VolatileReason(f"reloaded module {', '.join(dict.fromkeys(reloaded_names))}"))
             variables = self._state.get_variables()
             names = {
                 name for name in variables if not set(reloaded_names).isdisjoint(variables[name].modules)

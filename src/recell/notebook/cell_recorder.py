@@ -6,7 +6,7 @@ import os
 import sys
 import time
 import weakref
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -59,7 +59,7 @@ from recell.notebook.replay.file_changes import (
     collect_logged_texts,
     list_unrepeatable_changes,
 )
-from recell.notebook.replay.files import isolate_files, isolate_imports
+from recell.notebook.replay.files import isolate_files, isolate_imports, restore_import_records
 from recell.notebook.replay.input_guard import InputGuard
 from recell.notebook.replay.lineage import extend_lineages
 from recell.notebook.replay.unused_settings import find_unused_settings
@@ -94,12 +94,20 @@ from recell.tracing.outputs.invalid_outputs import list_implicit_creations, remo
 from recell.tracing.outputs.log_files import remove_log_suffix
 from recell.tracing.outputs.updates import convert_updates
 from recell.tracing.recording.access_log import AccessLog
-from recell.tracing.scope import mark_volatile
+from recell.tracing.scope import mark_volatile, suspend_tracing
 from recell.tracing.scope import state as tracing_state
 from recell.tracing.seccomp.launcher import Supervisor
 from recell.tracing.tracer import install_hooks, start_tracer
 from recell.tracing.unfiltered_thread import start_unfiltered_thread
 from recell.tracing.view import capture_view
+
+_CACHEABLE_KINDS = frozenset(
+    {
+        *(ObservationKind.FILE, ObservationKind.PROBE, ObservationKind.LISTING, ObservationKind.LINK),
+        *(ObservationKind.METADATA, ObservationKind.URL, ObservationKind.URL_LISTING),
+        ObservationKind.ENVIRONMENT_VARIABLE,
+    }
+)
 
 
 @dataclass(eq=False)
@@ -159,6 +167,9 @@ class CellRecorder:
         )
         self.interpreter.find_unused_settings = lambda origin, names: find_unused_settings(
             sequence, origin, names
+        )
+        self.interpreter.restore_import_records = lambda origin: restore_import_records(
+            sequence, self.interpreter.import_records, origin
         )
         self.interpreter.libraries.has_absent_inputs = lambda: bool(sequence.index.used_assumptions)
         self.interpreter.accumulated_states.append(DirectoryHistory(shell, session.directory))
@@ -631,14 +642,28 @@ class CellRecorder:
         self.interpreter.adopt_values(step.origin, step.state, values)
         return list(values)
 
-    def _isolate_imports(self, origin: Origin) -> contextlib.AbstractContextManager[None]:
-        return isolate_imports(self._sequence, self._tracer, self.interpreter.background_work, origin)
+    @contextlib.contextmanager
+    def _isolate_imports(self, origin: Origin) -> Iterator[None]:
+        with isolate_imports(self._sequence, self._tracer, self.interpreter.background_work, origin):
+            yield
+        self._add_repeated_inputs(origin)
 
-    def _isolate_files(self, origin: Origin) -> contextlib.AbstractContextManager[None]:
+    @contextlib.contextmanager
+    def _isolate_files(self, origin: Origin) -> Iterator[None]:
         has_tasks = any(tasks.batches for tasks in self._running_tasks)
-        return isolate_files(
-            self._sequence, self._tracer, self.interpreter.background_work, has_tasks, origin
-        )
+        with isolate_files(self._sequence, self._tracer, self.interpreter.background_work, has_tasks, origin):
+            yield
+        self._add_repeated_inputs(origin)
+
+    def _add_repeated_inputs(self, origin: Origin) -> None:
+        """The repeated code of `origin` may have filled caches that hide its reads from later cells."""
+        with suspend_tracing():
+            saved = self._sequence.index.load_observations(self._sequence.steps[origin.position].cell.entry)
+            observations = [item for item in saved if item.kind in _CACHEABLE_KINDS]
+            self.interpreter.modules.add_repeated_inputs(observations)
+            self.interpreter.library_caches.add_repeated_inputs(
+                observations, self._session.file_view.get_view()
+            )
 
 
 def _identify_changes_by_inputs(capture: CellCapture) -> None:

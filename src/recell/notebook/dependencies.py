@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from recell.formats.class_keys import get_class_name
 from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation
-from recell.notebook.process.settings import use_search_path
+from recell.notebook.process.settings import SearchBase
 from recell.notebook.records import CellRecord, Dependency, Read, ReadKind, split_part_name
 from recell.notebook.replay.lineage import get_setting_library, is_state_setting
 from recell.notebook.state import State
@@ -16,8 +16,9 @@ MAX_LISTED_CHANGES = 3
 _PRESENT = b"\x01"
 
 
-def resolve_reads(state: State, reads: Iterable[Read]) -> list[Dependency]:
-    return [_resolve_read(state, read) for read in reads]
+def resolve_reads(state: State, reads: Iterable[Read], base: SearchBase | None = None) -> list[Dependency]:
+    """`base` is that of `use_search_path`."""
+    return [_resolve_read(state, read, base) for read in reads]
 
 
 def widen_part_reads(record: CellRecord, state: State, observations: set[Observation]) -> None:
@@ -54,7 +55,7 @@ def join_phrases(phrases: Sequence[str], total_count: int = 0, limit: int = MAX_
     return ", ".join(phrases[:limit]) + (f" and {omitted_count:,} more" if omitted_count > 0 else "")
 
 
-def _resolve_read(state: State, read: Read) -> Dependency:
+def _resolve_read(state: State, read: Read, base: SearchBase | None = None) -> Dependency:
     match read.kind:
         case ReadKind.VALUE:
             state.wait_until_saved([read.name])
@@ -102,9 +103,7 @@ def _resolve_read(state: State, read: Read) -> Dependency:
         case ReadKind.LOCAL_MODULE:
             from recell.notebook.libraries.local_modules import hash_local_module
 
-            name, _, search_path = read.name.partition(" ")
-            with use_search_path(search_path):
-                return Dependency(read, hash_local_module(name))
+            return Dependency(read, hash_local_module(read.name, base))
 
 
 def _describe_change(previous: Dependency, present: Dependency) -> str:

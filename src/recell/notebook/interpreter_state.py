@@ -27,6 +27,7 @@ from recell.notebook.ipython.tracked_shell import TrackedShell
 from recell.notebook.libraries.accessors import find_accessor_modules, find_pending_accessor_modules
 from recell.notebook.libraries.deferred_imports import DeferredImports
 from recell.notebook.libraries.frozen_libraries import LibraryFreezer
+from recell.notebook.libraries.import_records import ImportRecords
 from recell.notebook.libraries.imports import has_pending_local_imports, list_repeated_imports, repeat_import
 from recell.notebook.libraries.internal_writes import FUNCTION_EVENTS, FUNCTION_FIELDS
 from recell.notebook.libraries.local_modules import can_look_up_modules
@@ -113,7 +114,12 @@ class InterpreterState:
             is_interactive,
         )
         self.freezer = LibraryFreezer(self.variables.collect_namespace_values)
-        self.modules = ModuleState(shell.namespace.globals, directory)
+        self.modules = ModuleState(
+            shell.namespace.globals,
+            directory,
+            lambda: self.process_settings.describe_search_path(),
+            self._load_module_holders,
+        )
         self.library_options = LibraryOptions(shell.namespace.globals)
         self._random_states = create_random_states()
         self.accumulated_states: list[AccumulatedState] = [
@@ -129,6 +135,8 @@ class InterpreterState:
         self.libraries = LibraryTracker(self.modules.record_initial_data)
         self.accumulated_states.append(PlotBackend(self.libraries.watch))
         self.library_caches = LibraryCaches(self.libraries.watch)
+        self.import_records = ImportRecords()
+        self.restore_import_records: Callable[[Origin], None] = lambda origin: None
         self._prepared_origins: set[Origin] = set()
         self._exit_handler_names: set[str] = set()
         set_variable_resolver(self._resolve_variable)
@@ -251,6 +259,7 @@ class InterpreterState:
         listener = RepeatedImports(self.libraries.objects)
         with self.shell.mute_outputs(), self.libraries.use_listener(listener):
             for origin in origins:
+                self._restore_import_records(origin)
                 self.replayer.replay_setup(origin)
                 if has_pending_local_imports(origin, self.process_settings):
                     self._repeat_local_imports(origin)
@@ -258,6 +267,14 @@ class InterpreterState:
                     for item in list_repeated_imports(origin):
                         repeat_import(origin, item, self.imports, self.process_settings)
                 self._prepared_origins.add(origin)
+
+    def _restore_import_records(self, origin: Origin) -> None:
+        if origin.record.import_subjects:
+            try:
+                self.restore_import_records(origin)
+            except ReplayError as error:
+                self._prepared_origins.add(origin)
+                self.replayer.reject_imports(origin, error.reason, [])
 
     def _repeat_local_imports(self, origin: Origin) -> None:
         """A module's body is part of the cell `origin`, so it is isolated and verified as a replay is."""
@@ -282,6 +299,11 @@ class InterpreterState:
         except ReplayError as error:
             self._prepared_origins.add(origin)
             self.replayer.reject_imports(origin, error.reason, modules.loaded_names[earlier_count:])
+
+    def _load_module_holders(self, module_name: str) -> None:
+        if type(tracker := self.shell.namespace.listener) is AccessTracker and not self.variables.is_replay:
+            variables = self.variables.state.get_variables()
+            tracker.read_variables(name for name in variables if module_name in variables[name].modules)
 
     def _handle_magic(self, module_name: str) -> None:
         if type(tracker := self.shell.namespace.listener) is AccessTracker:

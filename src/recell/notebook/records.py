@@ -91,7 +91,7 @@ class ReadKind(enum.IntEnum):
     SHARING = 4  # Which of the space-separated variables in `name` share objects.
     NAMES = 5  # The set of bound names, or of the external variables of the module `name`.
     SETTING = 6  # The process setting `name`.
-    LOCAL_MODULE = 7  # The source of the local module `name`. A space and a search path may follow.
+    LOCAL_MODULE = 7  # The source of the local module `name`. See libraries/module_reads.py.
     IMPORT = 8  # Whether an earlier cell imported the module `name`. Without one, all imports.
     HOLDERS = 9  # The set of variables that hold the class or library object with the key `name`.
     INDEX_HOLDERS = 10  # The variables that share an index. `name` is a variable, a space and a position.
@@ -127,6 +127,8 @@ class Import(msgspec.Struct, omit_defaults=True, frozen=True):
     environment: tuple[tuple[str, bytes], ...] = ()
     is_replayed: bool = False
     precedes_chdir: bool = False  # The local module's import began before its cell's first `os.chdir`.
+    # Where its cell found the local module, if the cell's final settings lead elsewhere.
+    search_path: str | None = None
 
 
 class GuardedFile(msgspec.Struct):
@@ -227,6 +229,8 @@ class CellRecord(msgspec.Struct, omit_defaults=True):
     appended_files: list[str] = []  # Those of the existing files that were updated without being read.
     omitted_outputs: list[str] = []  # Under an import, the subjects that its reused tasks did not write here.
     volatile_inputs: list[Observation] = []  # What its volatile tasks saw of files. Nothing validates it.
+    # By installed package, the paths among the cell's inputs that its import accessed (import_records.py).
+    import_subjects: dict[str, list[str]] = {}
 
     def __post_init__(self) -> None:
         self.volatile_reasons = list(map(decode_reason, self.volatile_reasons))

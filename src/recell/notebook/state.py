@@ -106,7 +106,9 @@ class State:
         cached_arrays = {
             _resolve_link(link, origin): (origin, digest) for link, digest in record.cached_arrays
         }
-        is_library_origin = record.imports or record.library_changes or record.is_replayed_early
+        is_library_origin = (
+            record.imports or record.library_changes or record.is_replayed_early or record.import_subjects
+        )
         names = (*self.external_names, *record.list_written_names())
         return State(
             bindings,

@@ -25,6 +25,7 @@ from recell.client.executor import Executor
 from recell.client.refs import Ref, RefList
 from recell.client.session import get_session
 from recell.client.task import Task, put, put_many
+from recell.fingerprint.modules import hash_source_file, source_digests
 
 # Options of `submit` and `map` that only affect where or when a task runs, and have no counterpart.
 _SCHEDULING_HINTS = frozenset({"allow_other_workers", "fifo_timeout", "priority", "workers"})
@@ -189,6 +190,11 @@ class AttachedClient(ClusterHandle):
             raise ValueError(
                 f"upload_file cannot replace the module {module_name!r} ({spec and spec.origin}) with {path}"
             )
+        if module_name in sys.modules and source_digests.get(spec.origin) not in (
+            None,
+            hash_source_file(path),
+        ):
+            importlib.reload(sys.modules[module_name])
 
     def __getattr__(self, name: str) -> Any:
         raise AttributeError(f"A Client attached to recell does not support {name!r}")

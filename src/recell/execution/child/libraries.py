@@ -28,7 +28,7 @@ from recell.tracing.environment.library_inputs import (
     pack_observations,
 )
 from recell.tracing.environment.variables import select_library_variables
-from recell.tracing.hooks.import_files import add_import_inputs, import_files
+from recell.tracing.hooks.import_files import add_import_inputs, import_files, install_import_file_hooks
 from recell.tracing.hooks.imports import group_packages
 from recell.tracing.options.monitor import clear_accesses, read_options
 from recell.tracing.options.tasks import TaskOptions, list_option_subjects
@@ -118,6 +118,7 @@ class GroupLibraries:
 
 def cache_library_states() -> None:
     """Read the metadata and state of the loaded libraries, so that forked processes need not."""
+    install_import_file_hooks()
     take_imports()
     _get_task_options()
     watch_loaded_libraries()

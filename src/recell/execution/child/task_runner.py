@@ -26,6 +26,7 @@ from recell.execution.child.output import OutputCapture
 from recell.execution.child.patching_imports import list_foreign_patches
 from recell.execution.child.process_state import ProcessState
 from recell.execution.child.random_use import RandomUseDetector
+from recell.execution.child.thread_pools import threaded_packages
 from recell.execution.child.worker_store import WorkerStore
 from recell.execution.files.presence import observe_locations
 from recell.execution.force_ids import export_task_force_id
@@ -50,6 +51,7 @@ from recell.tracing.environment.script_arguments import observe_serialized_argum
 from recell.tracing.files.digests import FileDigests
 from recell.tracing.files.mounts import find_device_mount
 from recell.tracing.files.states import ABSENT
+from recell.tracing.hooks.import_files import list_directory_dependents
 from recell.tracing.locations.paths import PathMapper
 from recell.tracing.options.error_modes import call_with_error_modes
 from recell.tracing.outputs.accounts import is_foreign
@@ -119,6 +121,7 @@ class TaskRunner:
             sys.path[:] = [group.view.directory, *self._library_path]
             self._files = TaskFileResolver(group.view, FileDigests(self._store))
             set_file_resolver(self._files)
+        threaded_packages.update(list_directory_dependents())
         self.foreign_patches = list_foreign_patches(group.preload_modules, group.library_edits)
         self.is_reusable &= not self.foreign_patches
         if group.view.sandbox and group.view.sandbox.shifts_clock:

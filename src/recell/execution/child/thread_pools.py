@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from recell.formats.native_threads import has_unforkable_threads, list_native_threads
 from recell.formats.thread_pools import get_thread_pool
 
-# The packages whose threads the processes of this fork server lack.
+# The packages that each task process must import itself: it lacks their threads, or has another directory.
 threaded_packages: set[str] = set()
 
 

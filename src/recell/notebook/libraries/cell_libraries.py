@@ -2,19 +2,24 @@
 
 import itertools
 import sys
+from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from recell.fingerprint.environment import get_environment
 from recell.fingerprint.modules import is_local_module
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
-from recell.formats.trace import Observation, ObservationKind, View
+from recell.formats.trace import Observation, ObservationKind, View, compute_variant
 from recell.libraries.packages import ENGINE_PACKAGES, is_audited
 from recell.notebook.interpreter_state import InterpreterState
 from recell.notebook.libraries.accessors import find_accessor_modules
 from recell.notebook.libraries.changes import LibraryChanges
+from recell.notebook.libraries.import_records import find_import_observations
 from recell.notebook.libraries.imports import CellImports
-from recell.notebook.libraries.local_modules import find_import_closure
-from recell.notebook.libraries.module_state import get_import_setting
+from recell.notebook.libraries.local_modules import find_import_closure, hash_local_module
+from recell.notebook.libraries.module_reads import ModuleReads
+from recell.notebook.libraries.module_state import get_import_setting, get_input_setting, get_source_setting
 from recell.notebook.libraries.names import get_library, is_trusted
 from recell.notebook.libraries.replaced_variables import find_reading_packages
 from recell.notebook.outputs import has_mime_type
@@ -43,8 +48,10 @@ from recell.tracing.environment.library_graph import (
 )
 from recell.tracing.environment.library_inputs import LibraryInputs
 from recell.tracing.environment.variables import get_variable_state
+from recell.tracing.observations.resolution import Trace
 from recell.tracing.options import monitor
 from recell.tracing.options.configuration import list_configuration_subjects
+from recell.tracing.recording.access_log import AccessLog
 
 _ADAPTER_PREFIX = "recell.fingerprint.adapters."
 # A task runs elsewhere, and an enumeration only provides constants.
@@ -127,22 +134,76 @@ class CellLibraries:
         self._reads.update(Read(ReadKind.SETTING, name) for name in (*read_settings, *settings))
         return settings | extend_lineages(self._state.settings | settings, record.library_changes)
 
+    def add_module_reads(self, record: CellRecord, source: str) -> None:
+        """Add the reads of local modules by the cell `source`, and the search paths of `record.imports`."""
+        loads = self._interpreter.modules.loads
+        if not (loads or self._imported_modules):
+            return
+        module_reads = ModuleReads(self._interpreter.process_settings, source, loads)
+        read_names = module_reads.list_read_names(self._imported_modules)
+        self._reads.update(Read(ReadKind.LOCAL_MODULE, name) for name in read_names)
+        record.imports = [
+            replace(item, search_path=module_reads.import_paths.get(item.module)) for item in record.imports
+        ]
+
     def list_subjects(self) -> list[Subject]:
         """Return what the cell may have read through its libraries."""
         return list(self._find_library_usage(self.modules).subjects)
 
+    def capture_import_inputs(
+        self,
+        record: CellRecord,
+        log: AccessLog,
+        trace: Trace,
+        view: View,
+        identity: Callable[[], list[bytes]],
+    ) -> dict[str, bytes]:
+        """Pass on what the cell's imports accessed, and return the settings of those of local modules.
+
+        `identity()` stands for the files that the cell wrote before an import used them.
+        """
+        modules, records = self._interpreter.modules, self._interpreter.import_records
+        observations, settings = find_import_observations(log, trace, view), {}
+        for package in itertools.filterfalse(is_local_module, observations):
+            records.add_observations(package, observations[package])
+        if packages := set(itertools.filterfalse(is_local_module, log.output_importers)):
+            self._changes.add_patch(packages, *identity())
+        record.import_subjects = records.list_new_subjects(
+            self._find_packages().union(observations), self._state
+        )
+        # The other data of a local module is compared, and saved like the notebook's variables.
+        for name in filter(modules.has_resources, {load.name for load in modules.loads}):
+            inputs = {
+                item for item in trace.observations if item.kind is ObservationKind.ENVIRONMENT_VARIABLE
+            }
+            inputs |= observations.get(name, set())
+            if parts := [
+                *[compute_variant(sorted(inputs))] * bool(inputs),
+                *(
+                    identity()
+                    if name in log.output_importers or self._interpreter.assigned_environment
+                    else ()
+                ),
+            ]:
+                settings[get_input_setting(name)] = hash_parts(*parts)
+        names = (self._state.settings | settings).keys() & map(get_input_setting, self.local_modules)
+        self._reads.update(Read(ReadKind.SETTING, name) for name in names)
+        return settings
+
     def add_observations(self, observations: set[Observation], view: View) -> list[Observation]:
         """Return the cell's traced `observations`, with the inputs that it used through its libraries."""
-        usage = self._find_library_usage(self.modules)
-        packages = usage.packages.union(map(get_package, self.modules))
+        usage, packages = self._find_library_usage(self.modules), self._find_packages()
         observations = self._interpreter.library_caches.inherit_observations(packages, observations, view)
         return [
-            *observations,
+            *observations.union(self._interpreter.import_records.list_observations(packages)),
             *self._capture_replaced_variables(view),
             *LibraryInputs(view).observe_subjects(
                 usage.subjects | list_configuration_subjects(self._option_groups)
             ),
         ]
+
+    def _find_packages(self) -> frozenset[str]:
+        return self._find_library_usage(self.modules).packages.union(map(get_package, self.modules))
 
     def _find_used_modules(self) -> tuple[set[str], set[str]]:
         """Return the modules that the cell could use, and the local modules that it could have imported."""
@@ -160,10 +221,7 @@ class CellLibraries:
             if variable.has_notebook_code:
                 imported.update(variable.modules)
         imported |= self._find_library_usage(modules).local_modules
-        closure = find_import_closure(imported)
-        search_path = self._interpreter.process_settings.describe_search_path() if closure else ""
-        self._reads.update(Read(ReadKind.LOCAL_MODULE, f"{name} {search_path}".rstrip()) for name in closure)
-        return modules, closure
+        return modules, find_import_closure(imported)
 
     def _find_library_usage(self, modules: set[str]) -> Usage:
         self._observed_imports.update(
@@ -253,6 +311,8 @@ class CellLibraries:
         for name in self._imported_modules & interpreter.modules.import_digests.keys():
             read_settings.add(get_import_setting(name))
             settings[get_import_setting(name)] = interpreter.modules.import_digests[name]
+            read_settings.add(get_source_setting(name))
+            settings[get_source_setting(name)] = hash_local_module(name)
         self._reads.update(Read(ReadKind.SETTING, name) for name in read_settings)
         return settings | option_settings
 

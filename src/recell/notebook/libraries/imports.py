@@ -19,6 +19,7 @@ from recell.notebook.process.settings import (
     ProcessSettings,
     discard_repeated_entries,
     encode_variables,
+    use_search_path,
 )
 from recell.notebook.records import Import, ReadKind
 from recell.notebook.replay.lineage import INTERPRETER, get_setting_library, is_state_setting
@@ -103,6 +104,8 @@ def _find_import_settings(
     """
     if (module_name := statement.module) in sys.modules:
         return None
+    if statement.search_path is not None:
+        return origin.state.settings
     digests = {
         item.state
         for item in origin.record.dependencies
@@ -132,6 +135,7 @@ def repeat_import(
     with (
         discard_repeated_entries(),
         contextlib.nullcontext() if settings is None else process_settings.use_import_paths(settings),
+        use_search_path(item.search_path or ""),
         # A library may keep what it reads at import, so the import needs the variables of its own time.
         process_settings.use_variables(origin.state.settings | dict(item.environment)) as is_different,
     ):

@@ -11,21 +11,26 @@ import warnings
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from recell.fingerprint.binaries import hash_local_libraries
 from recell.fingerprint.environment import is_library_path
 from recell.fingerprint.files import get_logical_path
-from recell.fingerprint.modules import is_local_module
+from recell.fingerprint.modules import is_local_module, source_digests
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.notebook.libraries.module_lookups import has_foreign_lookup
+from recell.notebook.process.settings import SearchBase, use_search_path
 from recell.tracing.scope import record_read, suspend_tracing
 
 # Path -> the bytes that this process executed, which a later edit on disk does not change.
 _executed_sources: dict[str, bytes] = {}
 
 
-def install_source_loader(on_load: Callable[[str, bytes, bool], None]) -> None:
+def install_source_loader(
+    on_load: Callable[[str, bytes, bool], None], on_import: Callable[[str, str], None]
+) -> None:
     """Compile local modules from source, and call `on_load(name, source, is_reload)` for each.
 
+    `on_import(name, path)` precedes it if the import system has found the file.
     The bytecode cache is keyed by size and whole seconds, so it can hide an edit.
     """
 
@@ -41,8 +46,10 @@ def install_source_loader(on_load: Callable[[str, bytes, bool], None]) -> None:
             record_read(loader.path if relative_path.startswith("..") else relative_path)
         with suspend_tracing():
             source = loader.get_data(loader.path)
+            if is_importable:
+                on_import(name, loader.path)
             on_load(name, source, loader.path in _executed_sources)
-            _executed_sources[loader.path] = source
+            _executed_sources[loader.path], source_digests[loader.path] = source, hash_parts(source)
             return loader.source_to_code(source, loader.path)
 
     importlib.machinery.SourceFileLoader.get_code = load_code  # type: ignore[method-assign,assignment]
@@ -85,14 +92,30 @@ def find_source_path(name: str) -> str | None:
     return spec.origin if spec is not None and spec.has_location else None
 
 
-def hash_local_module(name: str) -> bytes:
-    """Return a digest of the module's source without comments, or b"" if it is not a local file."""
-    path = find_source_path(name)
+def search_source_path(name: str, search_path: str, base: SearchBase | None = None) -> str | None:
+    """Return the local file that a first import of `name` loads under `use_search_path`."""
+    with use_search_path(search_path, base):
+        spec = _find_spec(name, ignores_loaded=True)
+    path = spec.origin if spec is not None and spec.has_location else None
+    return path if path and not is_library_path(path) else None
+
+
+def find_read_path(read_name: str, base: SearchBase | None = None) -> str | None:
+    """Return the file that the LOCAL_MODULE read `read_name` refers to."""
+    name, _, search_path = read_name.partition(" ")
+    return (search_path and search_source_path(name, search_path, base)) or find_source_path(name)
+
+
+def hash_local_module(read_name: str, base: SearchBase | None = None) -> bytes:
+    """Return a digest of the source of `find_read_path` without comments, or b"" if there is none."""
+    path = find_read_path(read_name, base)
     if not path:
         return b""
     source = read_source(path)
-    # A module that locates files through its own path reads other files if it is elsewhere.
     digest = _analyze_source(source)[0]
+    if not path.endswith(".py") and (library_digests := hash_local_libraries(path)):
+        digest = hash_parts(digest, *library_digests)
+    # A module that locates files through its own path reads other files if it is elsewhere.
     return hash_parts(digest, os.fsencode(get_logical_path(path))) if b"__file__" in source else digest
 
 
@@ -158,14 +181,16 @@ def _is_called_by_import() -> bool:
     return False
 
 
-def _find_spec(name: str) -> importlib.machinery.ModuleSpec | None:
-    if name in sys.modules:
+def _find_spec(name: str, ignores_loaded: bool = False) -> importlib.machinery.ModuleSpec | None:
+    if name in sys.modules and not ignores_loaded:
         spec: importlib.machinery.ModuleSpec | None = getattr(sys.modules[name], "__spec__", None)
         return spec
     parent, _, child = name.rpartition(".")
+    if not parent and ignores_loaded:
+        return next(filter(None, (finder.find_spec(name, None) for finder in list(sys.meta_path))), None)
     if not parent:
         return importlib.util.find_spec(name)
-    parent_spec = _find_spec(parent)
+    parent_spec = _find_spec(parent, ignores_loaded)
     if parent_spec is None or parent_spec.submodule_search_locations is None:
         return None
     # A namespace package's path would recompute itself from `sys.path` when iterated.

@@ -6,18 +6,19 @@ import os
 import pathlib
 import pickletools
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from importlib.machinery import EXTENSION_SUFFIXES
-from types import FunctionType
+from types import FunctionType, ModuleType
 from typing import Any
 
 from recell.fingerprint.function_caches import CACHED_FUNCTION_TYPE
-from recell.fingerprint.modules import is_local_module
+from recell.fingerprint.modules import is_local_module, replace_modules
 from recell.formats.digest import hash_parts
 from recell.formats.module_names import get_package
 from recell.formats.trace import Observation
 from recell.formats.volatility import VolatileReason
 from recell.notebook.libraries.local_modules import forget_source, install_source_loader
+from recell.notebook.libraries.module_reads import ModuleLoad
 from recell.notebook.records import get_owner_module
 from recell.notebook.state import State
 from recell.notebook.variables.external_variables import (
@@ -40,16 +41,36 @@ def get_import_setting(module_name: str) -> str:
     return f"data of module {module_name}"
 
 
+def get_source_setting(module_name: str) -> str:
+    """Return the setting that identifies the source from which a local module was loaded."""
+    return f"module {module_name}"
+
+
+def get_input_setting(module_name: str) -> str:
+    """Return the setting that identifies what a local module with an unserializable global read at import."""
+    return f"input of module {module_name}"
+
+
 class ModuleState:
     """Follows the local modules of this process.
 
     `initial_digests` has the digest that each external variable had after its module's import, and
     `initial_resources` each value that could not be serialized then, after its `hash_with_resources`.
-    `loaded_names` and `reloaded_names` list the modules that executed since they were last cleared.
+    `loaded_names`, `reloaded_names` and `loads` list the modules that executed since they were last cleared.
+    `load_holders(name)` loads the variables that reference a module, before another one takes its name.
     `edited_names` were reloaded from another source, so other modules and variables may hold their old code.
     """
 
-    def __init__(self, namespace: dict[str, Any], directory: str) -> None:
+    def __init__(
+        self,
+        namespace: dict[str, Any],
+        directory: str,
+        describe_search_path: Callable[[], str],
+        load_holders: Callable[[str], None],
+    ) -> None:
+        self._describe_search_path, self._load_holders = describe_search_path, load_holders
+        self._modules: dict[str, ModuleType | None] = {}
+        self.loads: list[ModuleLoad] = []
         self.initial_digests: dict[str, bytes] = {}
         self.initial_resources: dict[str, tuple[bytes, object]] = {}
         self.import_digests: dict[str, bytes] = {}
@@ -65,7 +86,7 @@ class ModuleState:
         self._initial_data: dict[str, bytes] = {}
         self._cache_usage: dict[Any, tuple[int, int]] = {}
         self._cached_inputs: dict[Any, tuple[set[Observation], set[VolatileReason]]] = {}
-        install_source_loader(self._handle_load)
+        install_source_loader(self._handle_load, self._handle_import)
         wrap_function("importlib", "import_module", self._import_by_name)
         wrap_function("pydoc", "safeimport", self._import_by_name)
 
@@ -106,6 +127,7 @@ class ModuleState:
             self.import_digests.pop(name, None)
             self._definitions.pop(name, None)
             self._sources.pop(name, None)
+            self._modules.pop(name, None)
             self.edited_names.discard(name)
             forget_source(getattr(module, "__dict__", {}).get("__file__", ""))
             for variable_name in [item for item in self.initial_digests if get_owner_module(item) == name]:
@@ -189,6 +211,16 @@ class ModuleState:
                 cached_reasons |= own_reasons
         return all_observations, all_reasons
 
+    def add_repeated_inputs(self, observations: list[Observation]) -> None:
+        """Attribute the inputs of a restored cell to the caches that its replay or its imports filled."""
+        for function in _find_cached_functions(self.import_digests, ()):
+            if function.cache_info().misses != self._cache_usage.get(function, (0, 0))[1]:
+                self._cached_inputs.setdefault(function, (set(), set()))[0].update(observations)
+
+    def has_resources(self, module_name: str) -> bool:
+        """Return whether the import of the local module left a global that cannot be serialized."""
+        return module_name in map(get_owner_module, self.initial_resources)
+
     def record_dynamic_import(self, name: str) -> None:
         """Count the use of an imported module that no code names."""
         if is_recording() and name in sys.modules and is_local_module(name):
@@ -198,6 +230,21 @@ class ModuleState:
         module = original(*arguments, **keywords)
         self.record_dynamic_import(getattr(module, "__name__", "sys"))
         return module
+
+    def _handle_import(self, name: str, path: str) -> None:
+        """A variable is saved with the name of its module, so a cell that reassigns the name is a reload."""
+        previous_module, module = self._modules.get(name), sys.modules.get(name)
+        is_own_module = any(load.name == name for load in self.loads)
+        # An import that failed has left no definitions.
+        if previous_module not in (None, module) and self._definitions.get(name) and not is_own_module:
+            self.reloaded_names.append(name)
+            displaced = replace_modules({name: previous_module})
+            try:
+                self._load_holders(name)
+            finally:
+                replace_modules(displaced)
+        self._modules[name] = module
+        self.loads.append(ModuleLoad(name, path, self._describe_search_path()))
 
     def _handle_load(self, name: str, source: bytes, is_reload: bool) -> None:
         if b"__file__" in source:

@@ -12,9 +12,11 @@ from typing import Any
 
 from recell.fingerprint.environment import get_conda_prefixes
 from recell.formats.module_names import get_package
+from recell.formats.trace import View
 from recell.tracing.files.threads import map_file_operation
 from recell.tracing.hooks.audit_events import use_audit_handler
 from recell.tracing.hooks.callers import get_library_prefixes
+from recell.tracing.recording.policy import create_policy
 
 _VIRTUAL_PREFIXES = ("/dev/", "/proc/", "/sys/")
 # The loader and the C library read these without an audit event.
@@ -37,6 +39,7 @@ class ImportInputs:
         self._listed_paths: set[str] = set()
         self._written_paths: set[str] = set()
         self._versions: list[tuple[Callable[[str], object], str, object]] = []
+        self._user_versions: list[tuple[Callable[[str], object], str, object]] = []
         sys.meta_path.insert(0, self)
 
     def find_spec(self, name: str, path: object = None, target: object = None) -> None:
@@ -81,6 +84,15 @@ class ImportInputs:
             (_list_entries, self._listed_paths - search_path),
         ]
         self._versions = [(read, path, read(path)) for read, items in readers for path in items]
+        policy = create_policy(
+            View(os.getcwd(), os.getcwd(), environ=dict(os.environ)), get_library_prefixes()
+        )
+        self._user_versions = [
+            item
+            for item in self._versions
+            if item[0] in (_read_version, _list_entries)
+            and (policy.is_tracked(item[1]) or policy.is_library_file(f"{item[1]}/"))
+        ]
         signatures = (version for *_, version in self._versions if isinstance(version, tuple))
         start_time_ns = _get_start_time_ns()
         return all(change_time < start_time_ns for change_time, *_ in signatures)
@@ -88,6 +100,10 @@ class ImportInputs:
     def has_changed(self) -> bool:
         """On a shared file system, each of about 2,000 reads may be a round trip."""
         return any(map_file_operation(lambda item: item[0](item[1]) != item[2], self._versions))
+
+    def has_changed_user_file(self) -> bool:
+        """As `has_changed`, for the few paths outside the installation, which a cell may write."""
+        return any(read(path) != version for read, path, version in self._user_versions)
 
     def list_searched_entries(self, directory: str) -> set[str]:
         """A notebook's directory changes in every run, but mostly in entries that no import searched for."""

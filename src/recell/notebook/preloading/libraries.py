@@ -136,7 +136,10 @@ class PreloadedLibraries:
         self._shell.attach_process(on_message, spools)
         return self._shell
 
-    def matches_steps(self, restored_steps: Iterable[Step]) -> bool:
+    def matches_steps(self, restored_steps: Sequence[Step]) -> bool:
+        """The server checked its inputs before `restored_steps` put their files in place."""
+        if any(step.cell.entry.effects for step in restored_steps) and self.inputs.has_changed_user_file():
+            return False
         return list_preloadable_modules(restored_steps)[: len(self.module_names)] == self.module_names
 
     def apply_variables(self) -> None:

@@ -10,6 +10,7 @@ import os
 import posix
 import sys
 from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
 
 from recell.fingerprint.environment import get_library_directories
 from recell.formats.digest import hash_parts
@@ -29,6 +30,13 @@ UMASK = "umask"
 _ENVIRONMENT_PREFIX = "environment variable "
 _UNSET = b"-"
 _DIGEST_TAG = b"#"
+
+
+class SearchBase(NamedTuple):
+    """The working directory and `sys.path` at the start of a cell, to which its search paths are relative."""
+
+    directory: str
+    path: list[str]
 
 
 def is_variable_setting(name: str) -> bool:
@@ -196,10 +204,13 @@ class ProcessSettings:
         """Note the modules whose import began before the first `os.chdir` since the snapshot."""
         self.modules_before_chdir = self.modules_before_chdir or set(sys.modules)
 
+    def get_search_base(self) -> SearchBase:
+        return SearchBase(*self._snapshot[:2])
+
     def describe_search_path(self) -> str:
         """Return where imports search now but did not at the snapshot, for `use_search_path`, or ""."""
         previous_directory, previous_path, _ = self._snapshot
-        is_moved = os.getcwd() != previous_directory
+        is_moved = posix.getcwd() != previous_directory
         entries = [
             (
                 "" not in sys.path[:position],
@@ -325,15 +336,26 @@ class ProcessSettings:
 
 
 @contextlib.contextmanager
-def use_search_path(search_path: str) -> Iterator[None]:
-    """Search for modules as a cell did after it changed `sys.path` or the working directory."""
+def use_search_path(search_path: str, base: SearchBase | None = None) -> Iterator[None]:
+    """Search for modules as a cell did after it changed `sys.path` or the working directory.
+
+    `base` is by default the present state.
+    """
     if not search_path:
         yield
         return
     original_path, entries = list(sys.path), json.loads(search_path)
-    # The finder of a relative entry would stay bound to the present directory.
-    sys.path[:0] = [os.path.abspath(entry) for is_first, entry in entries if is_first]
-    sys.path += [os.path.abspath(entry) for is_first, entry in entries if not is_first]
+    directory, path = base or (posix.getcwd(), original_path)
+
+    def make_absolute(entry: str) -> str:
+        """The finder of a relative entry would stay bound to the present directory."""
+        return os.path.normpath(os.path.join(directory, entry))
+
+    sys.path[:] = [
+        *(make_absolute(entry) for is_first, entry in entries if is_first),
+        *(path if directory == posix.getcwd() else map(make_absolute, map(str, path))),
+        *(make_absolute(entry) for is_first, entry in entries if not is_first),
+    ]
     try:
         yield
     finally:

@@ -23,6 +23,7 @@ from recell.formats.trace import EffectKind, Effects, Observation, ObservationKi
 from recell.notebook.cell_sequence import CellSequence, Step
 from recell.notebook.cell_source import CELL_VERSION
 from recell.notebook.dependencies import join_phrases
+from recell.notebook.libraries.import_records import ImportRecords, select_observations
 from recell.notebook.process.background_work import BackgroundWork
 from recell.notebook.read_handles import add_handles
 from recell.notebook.replay.errors import ReplayError, UnavailableInputError
@@ -123,6 +124,25 @@ def isolate_imports(
     for change in () if step.is_unchecked else sequence.index.find_changed_inputs(step.cell.entry):
         if change.kind is ObservationKind.FILE and change.subject in subjects:
             raise ReplayError(f"{format_subject(change.subject)} has changed since it ran", [origin])
+
+
+def restore_import_records(sequence: CellSequence, records: ImportRecords, origin: Origin) -> None:
+    """Add those of `origin` to `records`. Raises ReplayError if its imports would now find other files."""
+    step = sequence.steps[origin.position]
+    observations = sequence.index.load_observations(step.cell.entry)
+    inputs = {
+        package: select_observations(observations, set(subjects))
+        for package, subjects in origin.record.import_subjects.items()
+    }
+    # The check of `origin` preceded the changes that later cells made.
+    if not step.is_unchecked and any(
+        item.cell.entry.effects for item in sequence.steps[origin.position + 1 :]
+    ):
+        validator = sequence.session.file_view.create_validator()
+        for change in validator.find_changes(set[Observation]().union(*inputs.values())):
+            raise ReplayError(f"{format_subject(change.subject)} has changed since it ran", [origin])
+    for package, items in inputs.items():
+        records.add_observations(package, items)
 
 
 def _check_recomputed_results(sequence: CellSequence, step: Step, tasks: TaskLog) -> None:

@@ -1,6 +1,7 @@
 """Committing checkpoints behind the running cells."""
 
 import os
+import sys
 import threading
 import time
 from collections.abc import Sequence
@@ -16,7 +17,7 @@ from recell.formats.merkle import build_tree
 from recell.formats.records import encode_record
 from recell.notebook.cell_index import SavedCell
 from recell.notebook.cell_sequence import Step
-from recell.notebook.process.settings import use_search_path
+from recell.notebook.process.settings import WORKING_DIRECTORY, SearchBase
 from recell.notebook.records import ContinuationRecord, NotebookSource, ReadKind
 from recell.tracing.scope import suspend_thread
 from recell.tracing.view import capture_view
@@ -167,20 +168,21 @@ def _describe_outcome(step: Step, max_size: int) -> tuple[str, str]:
 
 def _collect_local_modules(cells: Sequence[SavedCell], directory: str) -> dict[str, bytes]:
     """Return module sources by relative path. A module outside `directory` gets the path of its name."""
-    names = {
-        item.read.name
-        for cell in cells
-        for item in cell.record.dependencies
-        if item.read.kind is ReadKind.LOCAL_MODULE and item.state
-    }
+    reads, working_directory = set[tuple[str, bytes]](), b""
+    for cell in cells:
+        reads.update(
+            (item.read.name, working_directory)
+            for item in cell.record.dependencies
+            if item.read.kind is ReadKind.LOCAL_MODULE and item.state
+        )
+        working_directory = cell.record.settings.get(WORKING_DIRECTORY, working_directory)
     sources = {}
-    for read_name in sorted(names):
-        from recell.notebook.libraries.local_modules import find_source_path, read_source
+    for read_name, working_directory in sorted(reads):
+        from recell.notebook.libraries.local_modules import find_read_path, read_source
 
-        name, _, search_path = read_name.partition(" ")
-        with use_search_path(search_path):
-            path = find_source_path(name)
-        if path:
+        name = read_name.partition(" ")[0]
+        base = SearchBase(os.path.join(directory, os.fsdecode(working_directory)), list(sys.path))
+        if path := find_read_path(read_name, base):
             relative_path = os.path.relpath(path, directory)
             if relative_path.startswith(".."):
                 depth = name.count(".") + 1 + path.endswith("__init__.py")

@@ -7,13 +7,13 @@ from collections.abc import Iterable, Mapping
 import msgspec
 
 from recell.fingerprint import environment
+from recell.fingerprint.binaries import find_library, list_shared_libraries, select_variables
 from recell.fingerprint.conda import CONDA_PREFIX
 from recell.fingerprint.edited_packages import hash_edits
 from recell.formats.cached_property import cached_property
 from recell.formats.digest import hash_parts
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.libraries.packages import is_audited
-from recell.tracing.environment.binaries import find_library, list_shared_libraries, select_variables
 from recell.tracing.environment.job_variables import COMPUTED_NAMES_VARIABLE, decode_inherited_variables
 from recell.tracing.environment.package_variables import NATIVE_VARIABLES, select_source_variables
 from recell.tracing.environment.programs import find_program

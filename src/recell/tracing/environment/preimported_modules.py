@@ -13,16 +13,20 @@ from recell.fingerprint.late_modules import resolve_statement
 from recell.fingerprint.modules import (
     ModuleSnapshot,
     checked_module_names,
+    initial_signatures,
     is_local_module,
     preimported_names,
     preimported_paths,
+    read_signature,
     replace_modules,
+    source_digests,
 )
 from recell.fingerprint.preimport_variables import ALL_VARIABLES, make_read_entry
+from recell.formats.digest import hash_parts
 from recell.formats.errors import RecellError
 from recell.formats.module_names import get_package
 from recell.formats.trace import View
-from recell.formats.untraced_files import read_directly, stat_untraced
+from recell.formats.untraced_files import stat_untraced
 from recell.tracing.environment.late_variables import changed_variables
 from recell.tracing.environment.variables import copy_environ, is_session_variable
 from recell.tracing.recording.access_log import NoteKind
@@ -111,9 +115,9 @@ def _list_inserted_entries(directory: str) -> list[str]:
 
 
 def _find_replacement(name: str, path: str) -> str | None:
-    """Return the file that the task has for module `name`, if its content differs from that at `path`.
+    """Return the file that the task has for module `name`, if the client imported other content from `path`.
 
-    The untraced calls bypass the task's staged writes.
+    The untraced calls bypass the task's staged writes. An unstaged write changes the real file's signature.
     """
     new_path = path
     entries = _list_inserted_entries(state.view.directory) if state.view else []
@@ -122,7 +126,8 @@ def _find_replacement(name: str, path: str) -> str | None:
         default_spec = PathFinder.find_spec(name, [state.view.directory, *_INITIAL_SEARCH_PATH])
         if not default_spec or default_spec.origin != spec.origin:
             new_path = spec.origin
-    if os.path.samestat(os.stat(new_path), stat_untraced(path)):
+    is_rewritten = read_signature(path) != initial_signatures.get(path)
+    if os.path.samestat(os.stat(new_path), stat_untraced(path)) and not is_rewritten:
         return None
     with open(new_path, "rb") as file:
-        return new_path if file.read() != read_directly(path) else None
+        return new_path if hash_parts(file.read()) != source_digests.get(path) else None

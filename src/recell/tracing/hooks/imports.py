@@ -8,15 +8,18 @@ import functools
 import os
 import posix
 import sys
+import threading
 from typing import Any
 
 from recell.fingerprint.modules import replace_modules
 from recell.formats.errors import InvalidInputError
 from recell.formats.module_names import get_package
 from recell.formats.untraced_files import read_untraced, stat_untraced
+from recell.libraries.packages import ENGINE_PACKAGES
 from recell.tracing.environment.preimported_modules import repeated_imports
 from recell.tracing.hooks.audit_events import use_audit_handler
 from recell.tracing.hooks.callers import get_library_prefixes, is_user_call
+from recell.tracing.hooks.import_files import record_task_import
 from recell.tracing.hooks.patching import Function, call_untraced, wrap_function, wrap_permanently
 from recell.tracing.locations.paths import NOTEBOOK_ROOT
 from recell.tracing.observations.url_sources import record_import_read
@@ -33,6 +36,9 @@ _IMPORT_MODULES = frozenset(
 # The packages that a fork server has loaded for any task, and those that the present group's code names.
 preloaded_packages: set[str] = set()
 group_packages: set[str] = set()
+# The installed packages that are being imported, each with the id of the importing thread.
+_importing_packages: set[tuple[str, int]] = set()
+_UNRECORDED_PACKAGES = sys.stdlib_module_names | ENGINE_PACKAGES
 
 
 def install_import_hooks() -> None:
@@ -188,13 +194,22 @@ def _load_code(original: Function, loader: Any, name: str) -> Any:
 
 def _execute_module(original: Function, loader: Any, module: Any) -> None:
     """The engine imports local modules too, to ship them with a task. What they read is an input."""
+    key = (package := get_package(loader.name)), threading.get_ident()
     with contextlib.ExitStack() as stack:
         if _is_local(loader.path):
             stack.enter_context(resume_tracing())
             if state.view is not None and not state.staging_directory:
-                state.send_note(Note(NoteKind.BEGIN_IMPORT))
-                stack.callback(state.send_note, Note(NoteKind.END_IMPORT))
+                state.send_note(Note(NoteKind.BEGIN_IMPORT, loader.name))
+                stack.callback(state.send_note, Note(NoteKind.END_IMPORT, loader.name))
                 stack.enter_context(use_audit_handler("open", record_import_read))
+        elif package not in _UNRECORDED_PACKAGES and key not in _importing_packages and is_recording():
+            _importing_packages.add(key)
+            stack.callback(_importing_packages.discard, key)
+            if state.staging_directory:
+                stack.enter_context(record_task_import())
+            else:
+                state.send_note(Note(NoteKind.BEGIN_IMPORT, package, str(key[1])))
+                stack.callback(state.send_note, Note(NoteKind.END_IMPORT, package, str(key[1])))
         original(loader, module)
 
 

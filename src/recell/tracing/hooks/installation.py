@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from types import ModuleType
 from typing import Any
 
+from recell.fingerprint.binaries import is_platform_library
 from recell.fingerprint.environment import (
     ALL_MODULES,
     find_native_packages,
@@ -19,7 +20,6 @@ from recell.fingerprint.environment import (
 from recell.fingerprint.modules import is_user_module, preimported_paths
 from recell.formats.module_names import get_package
 from recell.formats.trace import ObservationKind
-from recell.tracing.environment.binaries import is_platform_library
 from recell.tracing.environment.late_variables import changed_variables
 from recell.tracing.environment.library_graph import (
     VERSIONLESS_PACKAGES,

@@ -17,12 +17,14 @@ from recell.formats.volatility import VolatileKind
 from recell.libraries.import_hooks import call_after_import
 from recell.tracing.files.mounts import get_mount_table
 from recell.tracing.files.states import get_signature, get_status
-from recell.tracing.hooks.callers import is_library_import, is_user_call
+from recell.tracing.hooks.audit_events import set_audit_handler
+from recell.tracing.hooks.callers import get_library_prefixes, is_library_import, is_user_call
 from recell.tracing.hooks.directory_guards import install_guard_hooks
+from recell.tracing.hooks.import_files import USER_PREFIXES
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
 from recell.tracing.hooks.path_functions import record_links
 from recell.tracing.hooks.writers import install_writer_hooks
-from recell.tracing.locations.path_origins import find_origin
+from recell.tracing.locations.path_origins import anchor_home_paths, find_origin
 from recell.tracing.outputs.locations import is_file_replaced
 from recell.tracing.recording.access_log import Note, NoteKind
 from recell.tracing.scope import (
@@ -67,6 +69,10 @@ def install_library_hooks() -> None:
     wrap_function("os", "makedirs", _create_directories)
     wrap_function("pathlib", "Path.mkdir", _create_directory)
     wrap_function("pathlib", "Path.unlink", _remove_file)
+    for module_name in ("matplotlib.style", "matplotlib.style.core"):
+        wrap_function(module_name, "use", _use_style)
+    for event in ("os.listdir", "os.scandir"):
+        set_audit_handler(event, _record_library_listing)
     wrap_function("pandas.io.parquet", "to_parquet", _write_parquet)
     wrap_function("h5py._hl.files", "make_fid", _open_hdf5_file)
     call_after_import("zarr.storage", _adapt_zarr_2)
@@ -184,6 +190,34 @@ def _create_temporary_directory(original: Function, /, *args: Any, **kwargs: Any
 def _remove_file(original: Function, path: Any, missing_ok: bool = False) -> None:
     with ThreadMode(Mode.IGNORE_PROBES if missing_ok else Mode.RECORD):
         original(path, missing_ok)
+
+
+def _record_library_listing(path: object) -> None:
+    """The supervisor does not see the listings of a library's own directory, as in ~/.config."""
+    directory = os.fsdecode(path) if isinstance(path, str | os.PathLike) else ""
+    if (
+        directory.startswith(USER_PREFIXES)
+        and not directory.startswith(get_library_prefixes())
+        and is_recording()
+    ):
+        add_note(NoteKind.LIBRARY_LISTING, os.path.normpath(directory))
+
+
+def _use_style(original: Function, style: Any) -> Any:
+    """matplotlib reads all of the user's styles at its import, but work depends only on those it names."""
+    matplotlib = sys.modules["matplotlib"]
+    for name in style if isinstance(style, list | tuple) else [style]:
+        if not (isinstance(name, str) and is_recording()):
+            continue
+        with suspend_tracing():
+            path = os.path.normpath(f"{matplotlib.get_configdir()}/stylelib/{name}.mplstyle")
+            if os.path.isfile(path):
+                settings = matplotlib.rc_params_from_file(path, use_default_template=False)
+                if not dict.items(settings) <= dict.items(matplotlib.style.library.get(name, {})):
+                    mark_volatile(f"used the style {name}, which has changed since matplotlib was imported")
+        anchor_home_paths([path])
+        add_note(NoteKind.LIBRARY_FILE, path)
+    return original(style)
 
 
 def _write_parquet(original: Function, /, *args: Any, **kwargs: Any) -> Any:

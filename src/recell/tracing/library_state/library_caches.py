@@ -59,11 +59,32 @@ class LibraryCaches:
         filled_packages = list(filter(self._has_filled_cache, packages))
         result = set(observations)
         opened, self._packages_by_path = self._packages_by_path, {}
+        self._add_observations(packages, result, view, opened, filled_packages)
+        for package, cached in self._observations_by_package.items():
+            if package in packages:
+                result |= cached
+        return result
+
+    def add_repeated_inputs(self, observations: Iterable[Observation], view: View) -> None:
+        """Attribute the inputs of a restored cell to the libraries that its replay or its imports called."""
+        filled_packages = [
+            package
+            for package in self._watch.list_packages()
+            if not is_audited(package) and self._count_misses(package) != self._miss_counts.get(package, 0)
+        ]
+        self._add_observations(frozenset(), observations, view, self._packages_by_path, filled_packages)
+
+    def _add_observations(
+        self,
+        packages: frozenset[str],
+        observations: Iterable[Observation],
+        view: View,
+        opened: dict[str, set[str]],
+        filled_packages: list[str],
+    ) -> None:
         mapper, has_keepers = PathMapper(view), bool(filled_packages) or any(opened.values())
-        for item in result:
-            if item.subject.endswith("/matplotlibrc"):  # Read, or found absent, once at import.
-                self._observations_by_package.setdefault("matplotlib", set()).add(item)
-            elif item.kind is ObservationKind.FILE:
+        for item in observations:
+            if item.kind is ObservationKind.FILE:
                 suffix = os.path.splitext(item.subject)[1]
                 keepers = (
                     opened.get(mapper.to_path(item.subject) or "", filled_packages) if has_keepers else []
@@ -72,13 +93,12 @@ class LibraryCaches:
                     suffix = ".gtx"
                 for package in (*keepers, *_CACHING_PACKAGES_BY_SUFFIX.get(suffix, ())):
                     self._observations_by_package.setdefault(package, set()).add(item)
-        for package, cached in self._observations_by_package.items():
-            if package in packages:
-                result |= cached
-        return result
+
+    def _count_misses(self, package: str) -> int:
+        return sum(item.cache_info().misses for item in self._watch.list_cached_functions(package))
 
     def _has_filled_cache(self, package: str) -> bool:
-        miss_count = sum(item.cache_info().misses for item in self._watch.list_cached_functions(package))
+        miss_count = self._count_misses(package)
         previous_count, self._miss_counts[package] = self._miss_counts.get(package, 0), miss_count
         return miss_count != previous_count and not is_audited(package)
 

@@ -5,10 +5,12 @@ The origin of a path is the root that it was derived from, or LITERAL.
 
 import fnmatch
 import os
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
+from recell.fingerprint.modules import is_local_module
 from recell.formats.trace import ObservationKind
-from recell.tracing.locations.paths import iterate_ancestors, strip_selector
+from recell.tracing.environment.variables import copy_environ
+from recell.tracing.locations.paths import HOME_ROOT, iterate_ancestors, strip_selector
 from recell.tracing.recording.access_log import AccessLog
 from recell.tracing.scope import state
 
@@ -35,8 +37,21 @@ def match_origin(path: str, origins: Mapping[str, str]) -> str | None:
     return next((origins[key] for key in origins if "*" in key and fnmatch.fnmatchcase(path, key)), None)
 
 
+def anchor_home_paths(paths: Iterable[str]) -> None:
+    """A library finds a hidden entry of the home directory through HOME, so a colleague checks their own."""
+    home_directory = copy_environ().get("HOME")
+    for path in paths:
+        if path.startswith(f"{home_directory}/."):
+            state.path_origins[path + DIRECTORY_ONLY] = HOME_ROOT
+
+
 def apply_origins(log: AccessLog) -> None:
     """Anchor the paths in `log` that the hooks saw being derived, which the system calls show as literals."""
+    if log.library_directories:
+        anchor_home_paths(log.library_directories)
+    for owner, import_paths in log.import_paths.items():
+        if not is_local_module(owner):
+            anchor_home_paths(import_paths)
     log.knows_location |= state.has_module_location
     log.derived_paths = {path: root for path, root in state.path_origins.items() if root}
     if log.derived_paths or state.value_origins:

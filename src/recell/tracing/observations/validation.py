@@ -10,6 +10,7 @@ from typing import TypeVar
 
 import msgspec
 
+from recell.fingerprint.binaries import list_shared_libraries
 from recell.formats.cached_property import cached_property
 from recell.formats.content import Content, ContentStore, get_size
 from recell.formats.digest import Buffer, hash_parts
@@ -18,7 +19,6 @@ from recell.formats.idle_work import run_idle_work
 from recell.formats.records import decode_record
 from recell.formats.trace import Observation, ObservationKind, View
 from recell.tracing.dates.readings import get_date_state
-from recell.tracing.environment.binaries import list_shared_libraries
 from recell.tracing.environment.library_inputs import (
     LIBRARY_KINDS,
     VARIABLE_KINDS,

@@ -4,8 +4,8 @@ from collections.abc import Iterable
 
 import msgspec
 
+from recell.fingerprint.binaries import may_contain_constant
 from recell.formats.trace import Observation, ObservationKind, View
-from recell.tracing.environment.binaries import may_contain_constant
 from recell.tracing.environment.library_inputs import (
     PACKAGE_PREFIX,
     SOURCE_PREFIX,

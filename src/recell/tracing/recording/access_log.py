@@ -45,8 +45,10 @@ class NoteKind(enum.IntEnum):
     FAILED_URL = 73  # a read of the URL subject was denied, found nothing or got no response
     NATIVE_URL = 35  # compiled code may request the URL
     EXCLUSIVE_DIRECTORY = 36  # the work created the path, which must have no other work's entries
-    BEGIN_IMPORT = 45  # until the matching END_IMPORT, the body of a local module runs
+    BEGIN_IMPORT = 45  # until END_IMPORT, a local module is imported, or a package by the thread `detail`
     END_IMPORT = 46
+    LIBRARY_FILE = 47  # the normalized absolute path is an input, even if the policy does not track it
+    LIBRARY_LISTING = 48  # the normalized absolute path was listed, and may be a library's own directory
     MODE_COPY = 57  # the permissions of the file "<device>:<inode>" were copied
     KEEP_REMOVED_FILES = 58  # until ALLOW_REMOVALS, an unlink renames its file instead
     ALLOW_REMOVALS = 59
@@ -122,7 +124,10 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     `transient_paths` may be locks: they were opened with O_CREAT and no data, or created and removed again.
     `logged_texts` were written to log files that earlier work left open (outputs/log_files.py).
     `updatable_inputs` existed, and were opened both for an update and for reading.
-    `import_inputs` were read while a local module was imported.
+    `import_inputs` were read while a local module was imported. `import_paths` has, by local module and by
+    installed package, the paths that its import read, listed or probed. The imports of `output_importers`
+    used a file that the work had written before. `library_directories` are the untracked ones of libraries
+    that a cell listed or looked for.
     `literal_paths` are in the notebook's directory, and were not seen to be derived from its location.
     If `knows_location`, they may have been. `derived_paths` has the roots of those that were.
     `dual_paths` were named both as literals and relative to a root.
@@ -154,6 +159,9 @@ class AccessLog(msgspec.Struct, omit_defaults=True):
     anchors: dict[str, str] = {}
     updatable_inputs: set[str] = set()
     import_inputs: set[str] = set()
+    import_paths: dict[str, set[str]] = {}
+    output_importers: set[str] = set()
+    library_directories: set[str] = set()
     literal_paths: set[str] = set()
     dual_paths: set[str] = set()
     knows_location: bool = False

@@ -35,6 +35,7 @@ class PathNormalizer:
     ) -> None:
         self.is_suspended = False
         self.on_library_file: Callable[[str], None] = lambda path: None
+        self.on_library_directory: Callable[[str], None] = lambda path: None
         self._on_component = on_component
         self._literal_components: set[str] = set()
         self._relative_components: set[str] = set()
@@ -153,8 +154,9 @@ class PathNormalizer:
             if self._log.commands and (match := _INSTALLED_MODULE.search(path)):
                 # A Python subprocess has no import hooks.
                 self._log.notes.add(Note(NoteKind.SUBPROCESS_IMPORT, match[1]))
-            if not self.is_suspended and self._policy.is_library_file(path) and is_utf8(path):
-                self.on_library_file(path)
+            if not self.is_suspended and self._policy.is_library_file(f"{path}/") and is_utf8(path):
+                is_file = self._policy.is_library_file(path)
+                (self.on_library_file if is_file else self.on_library_directory)(path)
             return None
         if not is_utf8(path):
             self._log.mark_volatile(f"used the path {path!a}, which is not valid UTF-8")

@@ -56,6 +56,7 @@ from recell.tracing.outputs.update_gate import (
 from recell.tracing.outputs.updates import add_cell_outputs, hash_before_update, record_zarr_replacement
 from recell.tracing.recording.access_checks import AccessChecks
 from recell.tracing.recording.access_log import AccessLog, Note, NoteKind
+from recell.tracing.recording.import_log import ImportLog
 from recell.tracing.recording.input_set import InputSet
 from recell.tracing.recording.path_normalizer import PathNormalizer
 from recell.tracing.recording.policy import PathPolicy
@@ -117,7 +118,10 @@ class Recorder:
         self.inputs = InputSet(policy, self.overlay, self.outputs, self.log)
         self.outputs.on_link_use = self._record_followed_links
         self.outputs.foreign_entries.is_ignored = lambda path: not policy.is_tracked(path)
-        self.paths.on_library_file = self.inputs.add_library_file
+        self._imports = ImportLog(self.log, self.outputs)
+        self.paths.on_library_file = self._record_library_file
+        if not staging_directory:  # A task would find its worker's home directory.
+            self.paths.on_library_directory = self._record_library_directory
         if policy.input_backup_directory and not staging_directory:
             self.inputs.on_read = self._log_input
         self.gate = gate
@@ -131,7 +135,6 @@ class Recorder:
         self._materialized_directories: list[str] = []
         self._foreign_signatures: dict[str, bytes] = {}
         self._own_sockets: set[str] = set()
-        self._import_depth = 0
         self._space = DestinationSpace()
         self._access_checks = AccessChecks(self._account)
 
@@ -145,7 +148,7 @@ class Recorder:
             self.inputs.ignore_depth += 1 if note.kind == NoteKind.IGNORE_READS else -1
             self.log.notes.add(note)
         elif note.kind in (NoteKind.BEGIN_IMPORT, NoteKind.END_IMPORT):
-            self._import_depth += 1 if note.kind == NoteKind.BEGIN_IMPORT else -1
+            self._imports.record_note(note)
         elif note.kind == NoteKind.OWN_ACCOUNT:
             self.log.denied_path = self.log.denied_path or note.subject
         elif note.kind == NoteKind.COPY_BEFORE_CHANGE:
@@ -161,6 +164,11 @@ class Recorder:
             self.log.knows_location = True
         elif note.kind == NoteKind.VOLATILE:
             self.log.mark_volatile(note.subject, VolatileKind(note.detail))
+        elif note.kind == NoteKind.LIBRARY_FILE:
+            self._record_library_file(note.subject)
+        elif note.kind == NoteKind.LIBRARY_LISTING:
+            if not self.policy.is_tracked(note.subject):
+                self._record_library_listing(note.subject, "*")
         elif note.kind not in _PATH_NOTE_KINDS:
             self.log.notes.add(note)
         elif path := self.paths.normalize_path(note.subject, note.working_directory):
@@ -198,8 +206,8 @@ class Recorder:
                 self._replaced_paths.discard(path)
             else:
                 self.log.anchors[path + "/"] = note.detail
-        elif note.kind == NoteKind.GLOB and self.policy.is_library_file(f"{note.subject}/"):
-            self.inputs.add_listing(os.path.normpath(note.subject), note.detail)
+        elif note.kind == NoteKind.GLOB:
+            self._record_library_listing(os.path.normpath(note.subject), note.detail)
 
     def record_probe(self, path: str) -> None:
         if self.paths.unreachable_paths and self._can_assume_absence(path):
@@ -210,6 +218,7 @@ class Recorder:
         self.inputs.add_directory_open(path)
         self.log.probe_times.setdefault(path, time.monotonic())
         self.inputs.add_probe(path)
+        self._imports.add_path(path)
 
     def record_read(self, path: str) -> None:
         if path in self._replaced_paths:
@@ -217,8 +226,7 @@ class Recorder:
         path = self.paths.follow_own_links(path)
         self.paths.add_input(path)
         self.inputs.add_read(path)
-        if self._import_depth > 0:
-            self.log.import_inputs.add(path)
+        self._imports.add_path(path, is_read=True)
         if self.outputs.is_determined(path) and self._close_watch:
             self._close_watch.add_read(physical_path := self.outputs.resolve_parents(path))
             if physical_path in self.outputs.foreign_entries.unchanged_paths and os.path.isfile(
@@ -232,6 +240,7 @@ class Recorder:
         path = self.paths.follow_own_links(path)
         self.paths.add_input(path)
         self.inputs.add_listing(path, pattern)
+        self._imports.add_path(path)
 
     def record_link_read(self, path: str) -> None:
         if not self.policy.contains_root(path) and not self.outputs.is_determined(path):
@@ -664,6 +673,22 @@ class Recorder:
         else:
             self.record_probe(path)
             self.inputs.weaken_probe(path, Tolerance.FILE, ABSENT_OR_FILE)
+
+    def _record_library_file(self, path: str) -> None:
+        self.inputs.add_library_file(path)
+        self._imports.add_path(path)
+
+    def _record_library_directory(self, path: str) -> None:
+        """A library that finds no directory of its own would read the files in a new one."""
+        self.log.library_directories.add(path)
+        self._record_library_file(path)
+
+    def _record_library_listing(self, path: str, pattern: str) -> None:
+        if self.policy.is_library_file(f"{path}/"):
+            self.inputs.add_listing(path, pattern)
+            self._imports.add_path(path)
+            if not self.overlay.directory:
+                self.log.library_directories.add(path)
 
     def _can_assume_absence(self, path: str) -> bool:
         """Libraries test for optional files in the working directory. The client confirms their absence."""

@@ -1,20 +1,11 @@
-"""An edit of a matplotlib style, or of another library's file in the home directory, reruns nothing.
+"""An edit of a matplotlib style, or of another library's file in the home directory, reran nothing.
 
-Symptom: after the edit, every cell that uses the library is restored with its old output and figures. The exit
-status is 0, and there is no notice.
-
---style    `~/.config/matplotlib/stylelib/paper.mplstyle` is edited, and a cell has `plt.style.use("paper")`.
---zarr     `~/.config/zarr/zarr.yaml` is created.
---intake   A catalog is added to `~/.local/share/intake`.
---astropy  `~/.astropy/config/astropy.cfg` is created.
-
---control makes the same edit before the first run.
-
-Causes (read from the code): `PathPolicy._is_application_state` (tracing/recording/policy.py) ignores
-`~/.config/matplotlib`, and CONFIGURATION_READERS stands in only for `matplotlibrc`. For the other libraries,
-`LibraryCaches.inherit_observations` passes on to later users only the files that were opened. Listings and
-failed probes are not passed on, and those in a library's directory are no input even of the importing cell.
+A style is edited (--style), a configuration file is created (--zarr, --astropy), or a catalog is added to a
+directory that the library lists (--intake). --control makes the edit before the first run.
 """
+
+# cases: --style --zarr --intake --astropy
+# requires: astropy intake matplotlib zarr>=3
 
 from tests.support.scenarios.reference import Run, compare_with_reference
 from tests.support.scenarios.script import IS_CONTROL, select_case

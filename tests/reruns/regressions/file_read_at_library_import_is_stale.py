@@ -1,32 +1,13 @@
-"""After one edit, a cell no longer depends on the file that its library read at import.
+"""Work did not depend on the file that its library had read at import, or in an earlier call.
 
-The installed library reads a calibration file with `open` when it is imported.
-
---edit  Run, edit the last cell, run, change the file, run. The import cell executes for the changed file, but the
-        last cell is restored with the old factor. Without the edit (--control) it executes.
-        Promise: inputs.md, "A file that an installed library opened through Python is also an input of later cells
-        that use that library".
-        Cause (read from the code): `LibraryCaches` (tracing/library_state/library_caches.py) learns a library's
-        files only from the cells that execute in this process. The deferred import of a restored cell adds none,
-        so the edited cell is saved without the file.
-        Fix: save a library's files with the importing cell, and pass them on when that cell is restored.
---replay  As --edit, for a library that reads the file in its first call and keeps it with `functools.cache`. The
-        replay of the cheap cell that made that call fills the cache, and the edited cell, which takes over 1 s,
-        is saved without the file. The cause and the fix are the same.
---module  As --edit, for a local module that calls such a cached function at import. Cause (inferred): the deferred
-        import fills the cache, and `ModuleState._cached_inputs` gets no observations from it.
---task  Run, change the file, run. The cell executes, but its tasks are reused with the old factor. With the file in
-        a hidden home directory (--control) they execute.
-        Cause (read from the code): the worker's fork server imports the library, and `_record_access`
-        (tracing/hooks/import_files.py) records only paths below `~/.` and the XDG directories.
-        Fix: record every tracked path that a preloaded import accesses.
---directory  The library resolves `Path("data")` at import. A cell finds its files there, but in the very first run
-        a task gets the worker's directory and finds none. --control resolves it in the call.
-        Cause (inferred): the fork server imports the library outside the notebook's directory.
-        Fix: do not preload a library whose import used the working directory.
-
-The exit status is 0, and there is no notice.
+--edit       An edited cell follows the restored import.
+--replay     The library keeps the file with `functools.cache`, and a replay fills that cache.
+--module     The repeated import of a local module fills such a cache.
+--task       A worker's fork server imports the library.
+--directory  The library resolves a relative path at import, which gave tasks the worker's directory.
 """
+
+# cases: --edit --replay --module --task --directory
 
 from tests.support.scenarios.environment_changes import install_distribution
 from tests.support.scenarios.reference import SLEEP, Run, compare_with_reference

@@ -9,7 +9,8 @@ import sys
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
-from recell.tracing.files.states import get_signature
+from recell.fingerprint.environment import is_library_path
+from recell.formats.file_content import hash_file
 
 # Fortran strings have no terminator and linkers merge suffixes, so a long name matches anywhere.
 MIN_UNDELIMITED_LENGTH = 6
@@ -20,6 +21,8 @@ _SECTION = struct.Struct("<I20xQQ")  # name, offset, size
 _DT_NEEDED, _DT_RPATH, _DT_RUNPATH = 1, 15, 29
 _MULTIARCH = f"{os.uname().machine}-linux-gnu"
 _SYSTEM_DIRECTORIES = ("/usr/local/lib", f"/usr/lib/{_MULTIARCH}", "/usr/lib64", "/usr/lib")
+# The dynamic loader reads this variable only when the process starts.
+_INITIAL_ENVIRON = {"LD_LIBRARY_PATH": os.environ.get("LD_LIBRARY_PATH", "")}
 # Language runtimes, and libraries for terminals, displays, networking and access control.
 _PLATFORM_LIBRARY = re.compile(
     r"ld-|lib(c|m|mvec|dl|rt|util|pthread|resolv|gcc_s|stdc\+\+|gomp|quadmath|z|ssl|crypto?|curl|gnutls|krb5"
@@ -58,6 +61,16 @@ def list_shared_libraries(paths: Iterable[str], environ: Mapping[str, str]) -> l
     return [path for _, path in sorted(libraries.items()) if path]
 
 
+def hash_local_libraries(path: str) -> list[bytes]:
+    """Return the digests of the libraries that the binary `path` links to, except the installed ones."""
+    prefixes = tuple(f"{directory}/" for directory in (*_SYSTEM_DIRECTORIES, f"{sys.prefix}/lib"))
+    return [
+        _hash_binary(item, _read_signature(item))
+        for item in map(os.path.normpath, list_shared_libraries([path], _INITIAL_ENVIRON))
+        if not (item.startswith(prefixes) or is_library_path(item))
+    ]
+
+
 def select_variables(path: str, names: Iterable[str]) -> set[str]:
     """Return the `names` that are constants of the binary at `path`, or start with its name (`GDAL_*`)."""
     binary, names = _read_binary(path), set(names)
@@ -83,16 +96,26 @@ def may_contain_constant(path: str, text: str, environ: Mapping[str, str]) -> bo
     return False
 
 
+def _read_signature(path: str) -> tuple[int, ...]:
+    status = os.stat(path)
+    return status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino
+
+
+@functools.lru_cache(maxsize=256)
+def _hash_binary(path: str, signature: tuple[int, ...]) -> bytes:
+    return hash_file(path)
+
+
 def _read_binary(path: str) -> _Binary:
     """A file that is not a readable 64-bit ELF file has no libraries and no constants."""
     try:
-        return _parse_binary(path, get_signature(os.stat(path)))
+        return _parse_binary(path, _read_signature(path))
     except (OSError, ValueError, LookupError, OverflowError, struct.error):
         return _Binary([], [], (0, 0), {})
 
 
 @functools.lru_cache(maxsize=4096)
-def _parse_binary(path: str, signature: bytes) -> _Binary:
+def _parse_binary(path: str, signature: tuple[int, ...]) -> _Binary:
     with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
         if data[: len(_ELF64_MAGIC)] != _ELF64_MAGIC:
             raise ValueError(f"{path} is not a 64-bit little-endian ELF file")

@@ -1,18 +1,10 @@
-"""Cells that use a local module are restored after its input changed, if it keeps that in an unserializable global.
+"""The users of a local module were restored after its input changed, if it kept that in an unserializable global.
 
-Symptom: the import cell executes and names the changed input, but the later cell that calls the module is
-restored with the old result. The exit status is 0, and there is no notice.
-
-Triggers: at import, `stations.py` binds
---database     `connection = sqlite3.connect(...)`, and the database is then updated;
---lock         an object with a `threading.Lock` and the content of a file, which is then edited;
---environment  such an object with the value of an environment variable, which then changes.
---control connects in each call, or leaves the lock out.
-
-Cause (read from the code): `ModuleState._record_module` (notebook/libraries/module_state.py) leaves a global that
-cannot be serialized out of `import_digests`, and a function that names it counts by the module's source
-(`_reduce_to_source` in fingerprint/scopes.py). Nothing ties the module's users to what its import read.
+The global is a SQLite connection (--database), or an object with a lock and the content of a file (--lock) or of
+an environment variable (--environment). --control connects in each call, or leaves the lock out.
 """
+
+# cases: --database --lock --environment
 
 import sqlite3
 

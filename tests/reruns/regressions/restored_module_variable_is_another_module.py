@@ -1,18 +1,7 @@
-"""A restored variable that held one of two equally named local modules holds the other one.
+"""A restored variable that held one of two equally named local modules held the other one.
 
-Symptom. Each experiment's directory has a `config.py`, and the notebook imports both, removing `config` from
-`sys.modules` in between. No file changes. After an edit of a later cell, the importing cells are restored, and the
-variable for `wet` silently is the module of `dry`. The wrong result is saved.
-
-By default, one cell imports both in a loop. With --two-cells, each has a cell of its own.
-
-Trigger. Two module objects with one name. --control names the files `config_wet.py` and `config_dry.py`.
-
-Cause (read from the code). `_reduce_module` in fingerprint/scopes.py saves a module as `import_module(name)`, and
-`_is_encoded_by_value` tests only that the name is in `sys.modules`, not that it is this module. With --two-cells the
-entry is replaced after the variable was saved. Functions of such a module, and modules from `spec_from_file_location`,
-are restored correctly.
-
+A module was saved by its name. One cell imports both modules by default, and each has its own with --two-cells.
+--control gives the files different names.
 """
 
 # cases: default --two-cells

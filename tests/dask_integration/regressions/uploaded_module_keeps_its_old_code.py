@@ -1,11 +1,7 @@
-"""After a second `client.upload_file` of an edited module, tasks silently keep running its first version.
+"""After a second `client.upload_file` of an edited module, tasks kept running its first version.
 
-Trigger: a cell writes `helper.py`, uploads it, and submits a function that imports it. The next cell rewrites the
-    file, uploads it again and submits again, with `pure=False`. Dask gives the new value, and recell the old one,
-    with no notice or error.
-Cause (read from the code): `AttachedClient.upload_file` (client/dask/attached_client.py) only appends the directory
-    to `sys.path`. The first submission imported the module in the kernel, and tasks carry that loaded version.
-Control: the second version has another file name.
+The first submission imported the module in the kernel, and tasks carry the loaded version.
+--control gives the second version another file name.
 """
 
 from tests.support.scenarios.reference import Run, compare_with_reference

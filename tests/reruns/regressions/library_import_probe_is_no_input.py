@@ -1,20 +1,12 @@
-"""A library's test for its configuration file at import is no input of its users, and tasks make it elsewhere.
+"""A library's test for its configuration file at import was no input of its users, and tasks made it elsewhere.
 
-The installed library runs `if os.path.exists("heatindex.toml"): ...` when it is imported.
-
---task     The file is beside the notebook from the start. A cell gets its threshold, but tasks silently get the
-           library's default, in the very first run.
-           Cause (read from the code): the worker's fork server imports the library in another directory, and
-           `_record_access` (tracing/hooks/import_files.py) records only paths in hidden home directories.
---cell     The user creates the file after the first run. The import cell executes, but the later cell that uses
-           the library is restored with the default.
-           Cause (read from the code): `LibraryCaches.inherit_observations` passes on only FILE observations and
-           `matplotlibrc`, and what an import leaves in the library is not compared. numba's `.numba_config.yaml`
-           shows it too.
---listing  As --cell, for a library that finds its plugins with `glob.glob("*.toml")`.
-
-The exit status is 0, and there is no notice. --control uses a library that opens the file unconditionally.
+--task     The file is beside the notebook, where the worker's fork server did not look.
+--cell     The user creates the file after the first run.
+--listing  As --cell, for a library that searches with `glob.glob`.
+--control uses a library that opens the file unconditionally.
 """
+
+# cases: --task --cell --listing
 
 from tests.support.scenarios.environment_changes import install_distribution
 from tests.support.scenarios.reference import Run, compare_with_reference

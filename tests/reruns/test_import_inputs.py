@@ -1,0 +1,109 @@
+"""What an import read, listed or probed is an input of the work that uses the module, wherever it ran."""
+
+import os
+
+import pytest
+
+from tests.support.notebooks import Project
+from tests.support.scenarios.environment_changes import install_distribution
+
+# The expression that the module evaluates at import, and the file that changes it from 1 to 2.
+ACCESSES = {
+    "read": ("int(open('factor.txt').read())", "factor.txt"),
+    "probe": ("1 + os.path.exists('flag')", "flag"),
+    "stat": ("1 + has_status('flag')", "flag"),
+    "listing": ("1 + len(glob.glob('*.toml'))", "plugin.toml"),
+    "absolute": ("len(os.listdir(os.environ['TABLES']))", "tables/second"),
+}
+MODULE = """
+import glob, os, threading
+
+def has_status(path):
+    try:
+        return bool(os.stat(path))
+    except OSError:
+        return False
+
+class Calibration:
+    def __init__(self, factor):
+        self.lock, self.factor = threading.Lock(), factor
+
+_calibration = Calibration({expression})
+
+def calibrate(value):
+    return _calibration.factor * value
+"""
+USES = {
+    "cell": "print(sensors.calibrate({}))",
+    "task": "print(recell.task(lambda value: sensors.calibrate(value)).map([1, {}]).result()[1])",
+}
+
+
+@pytest.fixture
+def project(create_cluster, tmp_path, monkeypatch):
+    (tmp_path / "site-packages").mkdir()
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"), prepend=os.pathsep)
+    project = Project(tmp_path)
+    monkeypatch.setenv("TABLES", str(project.directory / "tables"))
+    monkeypatch.setenv("RECELL_CLUSTER", str(create_cluster(stores=1, workers=1).cluster_file))
+    project.write_file("factor.txt", "1")
+    project.write_file("tables/first", "")
+    return project
+
+
+def install_module(project, expression, is_local=False):
+    source = MODULE.format(expression=expression)
+    if is_local:
+        project.write_file("sensors.py", source)
+    else:
+        install_distribution(project.root / "site-packages", "sensors", "1.0", source)
+
+
+@pytest.mark.parametrize(("kind", "use"), [("library", "cell"), ("library", "task"), ("local", "cell")])
+@pytest.mark.parametrize("access", ACCESSES)
+def test_change_reaches_work_that_followed_a_restored_import(project, access, kind, use):
+    expression, changed_path = ACCESSES[access]
+    install_module(project, expression, is_local=kind == "local")
+    cells = ["import recell, sensors", "print(sum(range(4)))", USES[use].format(10)]
+    assert project.run(cells).texts[2] == "10\n"
+    cells[2] = USES[use].format(20)
+    project.write_file("unrelated.txt", "")
+    result = project.run(cells)
+    assert (result.executed, result.texts[2]) == ([3], "20\n")
+    assert project.run(cells).executed == []
+    project.write_file(changed_path, "2")
+    result = project.run(cells)
+    assert (result.executed, result.texts[2]) == ([1, 3], "40\n")
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_file_that_the_importing_cell_wrote_counts(project, is_local):
+    install_module(project, "int(open('generated.txt').read())", is_local)
+    for factor in (1, 2):
+        cells = [
+            f"from pathlib import Path\nPath('generated.txt').write_text('{factor}')\nimport sensors",
+            USES["cell"].format(10),
+        ]
+        assert project.run(cells).texts[1] == f"{10 * factor}\n"
+
+
+def test_import_is_not_repeated_with_the_file_that_a_later_cell_left(project):
+    install_module(project, "int(open('generated.txt').read())")
+    write_file = "Path('generated.txt').write_text('{}')"
+    cells = ["from pathlib import Path\n" + write_file.format(1), "import sensors", write_file.format(2), ""]
+    for value in (10, 20):
+        cells[3] = USES["cell"].format(value)
+        assert project.run(cells).texts[3] == f"{value}\n"
+
+
+def test_colleague_with_another_home_directory_reuses_the_work_until_it_configures_the_library(project):
+    install_module(project, "1 + os.path.exists(os.path.join(os.path.expanduser('~'), '.sensors.toml'))")
+    cells = ["import sensors", USES["cell"].format(10)]
+    colleague = project.copy_for_colleague()
+    for site in (project, colleague):
+        (home := site.root / f"{site.directory.name}-user").mkdir()
+        site.environment["HOME"] = str(home)
+    project.run(cells)
+    assert colleague.run(cells).executed == []
+    (home / ".sensors.toml").touch()
+    assert colleague.run(cells).texts[1] == "20\n"

@@ -13,8 +13,10 @@ reservation can only cause duplicate work.
 """
 
 import asyncio
+import contextlib
 import itertools
-from collections.abc import Callable, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
 from typing import Protocol
 
 import msgspec
@@ -35,6 +37,9 @@ MIN_COMMIT_DELAY = 0.25
 MAX_COMMIT_DELAY = 1.5
 FULL_RESULT_COUNT_PER_NODE = 128
 FULL_SIZE_PER_NODE = 2**20
+# Seconds between the checks for reservations to end, and between two renewals at one primary.
+RESERVATION_CHECK_INTERVAL = 0.4
+RENEWAL_INTERVAL = 0.7
 
 
 class LocalIndex(Protocol):
@@ -66,11 +71,26 @@ class _Commit(msgspec.Struct):
     results: list[TaskResult] = []
 
 
+class _Reservations(msgspec.Struct):
+    """Those at one primary. Every RESERVE and END_RESERVATIONS renews them all."""
+
+    task_ids: dict[TaskId, int] = {}
+    """The number of the latest RESERVE of each task."""
+    request_count: int = 0
+    renewal_time: float = 0.0
+
+
 class Proxy:
-    def __init__(self, index: LocalIndex) -> None:
+    """It keeps the reservation of each task that `is_scheduling`, and adds its metrics to `counters`."""
+
+    def __init__(
+        self, index: LocalIndex, is_scheduling: Callable[[TaskId], bool], counters: Counter[str]
+    ) -> None:
+        self._is_scheduling = is_scheduling
+        self._counters = counters
         self._index = index
         self._client = index.client
-        self._reservations: dict[Connection, list[TaskId]] = {}
+        self._reservations: dict[Connection, _Reservations] = {}
         self._open_commits: dict[int, _Commit] = {}  # By GC epoch.
 
     async def reserve_tasks(self, task_ids: list[TaskId], gc_epoch: int) -> protocol.ReserveResponse:
@@ -80,21 +100,38 @@ class Proxy:
             if self._index.is_primary(get_task_key(batch[0])):
                 return await self._index.lookup(list(map(get_task_key, batch)), gc_epoch)
             connection = await self._client.connections.get_connection(address)
-            self._reservations.setdefault(connection, []).extend(batch)
+            reservations = self._reservations.setdefault(connection, _Reservations())
+            reservations.request_count += 1
+            reservations.task_ids.update(dict.fromkeys(batch, reservations.request_count))
+            reservations.renewal_time = asyncio.get_running_loop().time()
             response = await connection.call(protocol.RESERVE, protocol.ReserveRequest(gc_epoch, batch))
             conflicting_ids.extend(response.conflicting_ids)
             return response.entry_lists
 
-        entry_lists = await self._client.route_items(list(map(get_task_key, task_ids)), task_ids, send_batch)
+        keys = list(map(get_task_key, task_ids))
+        with self._measure_round("reservation"):
+            entry_lists = await self._client.route_items(keys, task_ids, send_batch)
         return protocol.ReserveResponse(entry_lists, conflicting_ids)
 
-    def renew_reservations(self, is_needed: Callable[[TaskId], bool]) -> None:
-        """Keep the reservations for which `is_needed` holds, and end the others."""
-        reservations, self._reservations = self._reservations, {}
-        for connection, task_ids in reservations.items():
-            connection.notify(protocol.END_RESERVATIONS, list(itertools.filterfalse(is_needed, task_ids)))
-            if needed_ids := list(filter(is_needed, task_ids)):
-                self._reservations[connection] = needed_ids
+    async def renew_reservations(self) -> None:
+        """Run until cancelled."""
+        while True:
+            await asyncio.sleep(RESERVATION_CHECK_INTERVAL)
+            self.end_reservations()
+
+    def end_reservations(self) -> None:
+        """End the reservations that are no longer needed, and renew the others if that is due."""
+        now = asyncio.get_running_loop().time()
+        for connection, reservations in list(self._reservations.items()):
+            task_ids = reservations.task_ids
+            ended_ids = list(itertools.filterfalse(self._is_scheduling, task_ids))
+            if ended_ids or (task_ids and now - reservations.renewal_time >= RENEWAL_INTERVAL):
+                connection.notify(protocol.END_RESERVATIONS, ended_ids)
+                reservations.renewal_time = now
+            for task_id in ended_ids:
+                del task_ids[task_id]
+            if not task_ids:
+                del self._reservations[connection]
 
     async def commit_completion(self, completion: Completion, is_urgent: bool) -> list[list[Entry]]:
         """Store the blobs of `completion`, then publish its results, and return their committed entries."""
@@ -127,12 +164,31 @@ class Proxy:
             if self._index.is_primary(get_task_key(batch[0].task_id)):
                 return await publish_results(self._index, batch, gc_epoch)
             completion = Completion(b"", gc_epoch, results=batch)
-            return await self._client.connections.call(address, protocol.FORWARD_COMPLETION, completion)
+            connection = await self._client.connections.get_connection(address)
+            reservations = self._reservations.get(connection) or _Reservations()
+            request_count = reservations.request_count
+            entry_lists = await connection.call(protocol.FORWARD_COMPLETION, completion)
+            # The primary has ended these reservations, unless a later request has made them again.
+            for result in itertools.compress(batch, entry_lists):
+                if reservations.task_ids.get(result.task_id, 0) <= request_count:
+                    reservations.task_ids.pop(result.task_id, None)
+            return entry_lists
 
         commit = self._open_commits[gc_epoch]
-        await commit.is_due.wait()
+        with self._measure_round("delay"):
+            await commit.is_due.wait()
         commit.timer.cancel()
         del self._open_commits[gc_epoch]
-        await self._client.put_blobs(commit.blobs, gc_epoch)
+        with self._measure_round("blob"):
+            await self._client.put_blobs(commit.blobs, gc_epoch)
         keys = [get_task_key(item.task_id) for item in commit.results]
-        return await self._client.route_items(keys, commit.results, send_batch)
+        with self._measure_round("entry"):
+            return await self._client.route_items(keys, commit.results, send_batch)
+
+    @contextlib.contextmanager
+    def _measure_round(self, name: str) -> Iterator[None]:
+        get_time = asyncio.get_running_loop().time
+        start_time = get_time()
+        yield
+        self._counters[f"proxy_{name}_rounds_total"] += 1
+        self._counters[f"proxy_{name}_milliseconds_total"] += round(1000 * (get_time() - start_time))

@@ -35,6 +35,7 @@ from recell.rpc.background import BackgroundTasks
 from recell.rpc.connection import Connection
 from recell.rpc.errors import ProtocolError, encode_error
 from recell.rpc.handlers import HandlerTable
+from recell.rpc.input_queue import InputQueue
 
 TICK_INTERVAL = 0.1
 # A client receives the outcomes of an unfinished batch at most once in this many seconds.
@@ -42,7 +43,6 @@ UPDATE_INTERVAL = 0.02
 # Seconds by which a client may resubmit its call later than the tasks resubmit their nested calls.
 ROOT_CALL_TIMEOUT = 2.0
 _TICKS_PER_REPORT = 10
-_TICKS_PER_RENEWAL = 4
 
 
 class QueueService:
@@ -63,7 +63,8 @@ class QueueService:
         self._index = index
         self._profiles = profiles
         self._queue = TaskQueue(generator or random.Random(), self._is_home, max_call_count)
-        self._proxy = Proxy(index)
+        self._proxy = Proxy(index, self._queue.is_scheduling, self._queue.counters)
+        self._worker_input = InputQueue()
         self._held_results = HeldResults()
         self._uncommitted_counts: Counter[protocol.GroupId] = Counter()
         self._attachments = AttachmentCache(index.client)
@@ -116,17 +117,18 @@ class QueueService:
         server.register(protocol.GET_QUEUE_STATUS, lambda *_: self.get_status())
 
     async def run(self) -> None:
+        self._background.start_task(self._proxy.renew_reservations())
         try:
             for tick in itertools.count(1):
                 await asyncio.sleep(TICK_INTERVAL)
+                # This node's own backlog must not make a worker late.
+                await self._worker_input.wait_for_steps()
                 for record in self._queue.workers:
                     # The heartbeats of a connection that awaits its budget are not being read.
                     if record.silent_time and cast(Connection, record.peer).is_awaiting_budget:
                         self._queue.record_heartbeat(record.peer)
                 # Counting ticks instead of reading the clock keeps a pause of this node from expiring claims.
                 self._edit_queue().advance_time(TICK_INTERVAL)
-                if tick % _TICKS_PER_RENEWAL == 0:
-                    self._proxy.renew_reservations(self._queue.is_scheduling)
                 if tick % _TICKS_PER_REPORT == 0:
                     self._edit_queue().report_blockages()
                     for worker, names in self._modules.take_unsent_modules().items():
@@ -196,6 +198,7 @@ class QueueService:
 
     def _register_worker(self, info: protocol.WorkerInfo, peer: Connection) -> None:
         self._edit_queue().add_worker(peer, info)
+        peer.defer_input(self._worker_input)
         peer.add_close_callback(lambda: self._edit_queue().remove_worker(peer))
 
     def _grant_leases(self, request: protocol.PullRequest, peer: Connection) -> None:
@@ -366,11 +369,14 @@ class QueueService:
 
     async def _look_up_tasks(self, lookup: Lookup, is_proxied: bool) -> None:
         try:
-            if not is_proxied:
+            if is_proxied:
+                calls = self._queue.table.list_calls(lookup.task_ids)
+                prefetch = self._background.start_task(self._attachments.prefetch_inputs(calls))
+            else:
                 await self._publish_held_results(lookup.task_ids)
             response = await self._fetch_entries(lookup.task_ids, lookup.gc_epoch, is_proxied)
             if is_proxied:
-                await self._attachments.prefetch_inputs(self._queue.table.list_calls(lookup.task_ids))
+                await prefetch
         except RecellError as error:
             self._edit_queue().fail_lookup(lookup, encode_error(error))
         else:
@@ -399,7 +405,7 @@ class QueueService:
         if outbox.proxied_lookup.task_ids and self._queue.table.find_sets(outbox.proxied_lookup.task_ids):
             self._background.start_task(self._look_up_tasks(outbox.proxied_lookup, is_proxied=True))
         if any(update.redirected_indexes for update in outbox.updates.values()):
-            self._proxy.renew_reservations(self._queue.is_scheduling)
+            self._proxy.end_reservations()
         is_urgent = bool(outbox.wakes) and any(lane.is_proxied for lane in self._queue.lanes)
         for worker in outbox.wakes:
             cast(Connection, worker).notify(protocol.WAKE, is_urgent)

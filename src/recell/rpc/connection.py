@@ -20,6 +20,7 @@ from recell.rpc.credential import Credential, Identity
 from recell.rpc.errors import ConnectionLostError, ProtocolError, RpcTimeoutError, decode_error, encode_error
 from recell.rpc.handlers import HandlerTable
 from recell.rpc.handshake_queue import HandshakeQueue, Priority
+from recell.rpc.input_queue import InputQueue
 from recell.rpc.method import Method, Request, Response
 from recell.rpc.responder import start_request
 from recell.rpc.tcp import configure_keepalive, measure_stall
@@ -30,6 +31,7 @@ MAX_ACTIVE_REQUEST_BYTES = 256 << 20
 """A server stops reading from a peer whose unanswered requests exceed this size."""
 
 _RECEIVE_BUFFER_BYTES = 128 << 10
+_MAX_DEFERRED_BYTES = 32 << 10
 _WRITE_BUFFER_BYTES = 4 << 20
 _COALESCE_BYTES = 16 << 10
 _CONNECTION_ERROR_ID = 0
@@ -77,6 +79,8 @@ class Connection(asyncio.BufferedProtocol):
         self._handshakes = handshakes
         self._handshake_priority = Priority.NEW
         self._handshake_input = bytearray()
+        self._input_queue: InputQueue | None = None
+        self._deferred_input = bytearray()
         self._loop = asyncio.get_running_loop()
         self._parser = frames.FrameParser()
         self._is_receiving_in_place = False
@@ -156,6 +160,10 @@ class Connection(asyncio.BufferedProtocol):
     def limit_memory(self, budget: MemoryBudget) -> None:
         """Count this peer's large messages against `budget`."""
         self._account = MemoryAccount(budget, self.transport, self._update_reading)
+
+    def defer_input(self, queue: InputQueue) -> None:
+        """Handle this peer's further messages in steps of `queue`, or at once if many bytes have arrived."""
+        self._input_queue = queue
 
     async def drain(self) -> None:
         """Wait until the send buffer has room or the connection is closed."""
@@ -237,6 +245,14 @@ class Connection(asyncio.BufferedProtocol):
 
     def buffer_updated(self, nbytes: int) -> None:
         data = _receive_buffer.view[:nbytes]
+        # Deferred bytes do not change the parser, so no read is in place while there are any.
+        if self._input_queue is not None and not self._is_receiving_in_place:
+            if not self._deferred_input:
+                self._input_queue.add_step(self._receive_deferred_input)
+            self._deferred_input += data
+            if len(self._deferred_input) > _MAX_DEFERRED_BYTES:
+                self._receive_deferred_input()
+            return
         if self._handshakes is None or self._channel.identity:
             self._receive_data(data, nbytes)
             return
@@ -251,6 +267,7 @@ class Connection(asyncio.BufferedProtocol):
             self._run_queued_handshake()
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self._receive_deferred_input()
         self._close_with_error(ConnectionLostError(f"connection lost ({exc or 'closed by the peer'})"))
 
     def pause_writing(self) -> None:
@@ -296,6 +313,11 @@ class Connection(asyncio.BufferedProtocol):
     def _run_queued_handshake(self) -> None:
         data, self._handshake_input = self._handshake_input, bytearray()
         if data and not self.transport.is_closing():
+            self._receive_data(data, len(data))
+
+    def _receive_deferred_input(self) -> None:
+        if data := self._deferred_input:
+            self._deferred_input = bytearray()
             self._receive_data(data, len(data))
 
     def _receive_data(self, data: Buffer, size: int) -> None:

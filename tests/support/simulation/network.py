@@ -135,6 +135,9 @@ class SimulatedConnection:
     def notify(self, method, request) -> None:
         self._send_message("request", 0, method.encoded_name, msgspec.msgpack.encode(request))
 
+    def defer_input(self, queue) -> None:
+        """Handling a message takes no virtual time."""
+
     def reserve_response(self, size: int):
         return contextlib.nullcontext()
 

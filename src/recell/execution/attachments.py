@@ -7,17 +7,19 @@ only an optimization: a worker verifies what it receives, and reads everything e
 
 import asyncio
 import contextlib
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from recell.cluster.concurrency import run_concurrently
+from recell.cluster.pipeline import map_concurrently
 from recell.cluster.store_client import StoreClient
 from recell.cluster.store_messages import measure_blob
 from recell.execution.messages import Call
 from recell.execution.protocol import Lease
 from recell.formats.arguments import list_stored_contents
-from recell.formats.batches import split_by_size
+from recell.formats.batches import split_by_length, split_by_size
 from recell.formats.blob import Blob
 from recell.formats.content import Content, get_roots, get_size
 from recell.formats.digest import Digest
@@ -29,6 +31,8 @@ MAX_ATTACHED_CONTENT_SIZE = 48 * 1024
 MAX_ATTACHED_SIZE = 4 * 2**20
 CACHE_SIZE = 64 * 2**20
 PREFETCH_TIMEOUT = 1.0
+# A node paces a read of more blobs like an export's (BLOBS_PER_READ_STEP), which can exceed the timeout.
+PREFETCH_BATCH_SIZE = 64
 _ENTRY_OVERHEAD = 400
 
 
@@ -53,11 +57,25 @@ class AttachmentCache:
             self._size -= measure_blob(self._blobs.popitem(last=False)[1]) + _ENTRY_OVERHEAD
 
     async def prefetch_inputs(self, calls: Iterable[Call]) -> None:
+        """Keep whatever arrives within PREFETCH_TIMEOUT, so that a late node costs only its own blobs."""
+
+        async def fetch_batch(digests: list[Digest]) -> None:
+            with contextlib.suppress(RecellError):
+                self.add_blobs(filter(None, await self._client.get_blobs(digests)))
+
         contents: list[Content] = next(split_by_size(list_small_inputs(calls), get_size, CACHE_SIZE // 2), [])
-        if absent := [digest for digest in get_roots(contents) if digest not in self._blobs]:
-            with contextlib.suppress(RecellError, TimeoutError):
-                async with asyncio.timeout(PREFETCH_TIMEOUT):
-                    self.add_blobs(filter(None, await self._client.get_blobs(absent)))
+        absent = [digest for digest in get_roots(contents) if digest not in self._blobs]
+        digests_by_address = defaultdict(list)
+        for address, digest in zip(self._client.get_primaries(absent), absent, strict=True):
+            digests_by_address[address].append(digest)
+
+        async def fetch_from_node(digests: list[Digest]) -> None:
+            async for _ in map_concurrently(fetch_batch, split_by_length(digests, PREFETCH_BATCH_SIZE)):
+                pass
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(PREFETCH_TIMEOUT):
+                await run_concurrently(map(fetch_from_node, digests_by_address.values()))
 
     def attach_inputs(self, lease: Lease) -> None:
         blobs = filter(None, map(self._blobs.get, get_roots(list_small_inputs(lease.calls))))

@@ -9,7 +9,7 @@ import pytest
 from recell.execution import protocol
 from recell.execution.messages import Call
 from recell.execution.protocol import MIN_CACHED_SIZE, TaskResult
-from recell.execution.queue.dispatcher import MAX_EXTRA_SLOT_REQUEST_COUNT, MIN_REORDERING_WORKER_COUNT
+from recell.execution.queue.dispatcher import MIN_REORDERING_WORKER_COUNT
 from recell.execution.queue.locality import CALLS_PER_STRAY_CALL, MAX_STRAY_INPUT_SIZE
 from recell.formats.content import make_stored_content
 from recell.formats.entry import Entry
@@ -43,23 +43,30 @@ def create_queues(queue_count, batch_count):
     return drivers
 
 
-def run_map(drivers, result_size):
+def run_map(drivers, result_size, release_probability=0.0):
     """Let the workers pull one task at a time from each queue in turn. Return (index, node id) pairs."""
     entry, executions = Entry(b"", make_stored_content(bytes(32), result_size)), []
+    generator = random.Random(0)
     while any(driver.queue.table.queued_count for driver in drivers):
         for queue in [driver.queue for driver in drivers]:
             for node_id in NODE_IDS:
                 request = protocol.PullRequest(1, len(drivers))
                 for lease in queue.dispatcher.grant_leases(node_id, request).leases:
                     [task_id] = lease.task_ids
+                    if generator.random() < release_probability:
+                        queue.release_claims(node_id, [task_id])
+                        queue.finish_lookup(queue.take_outbox().lookup, [[]])
+                        continue
                     executions.append((int.from_bytes(task_id), node_id))
                     completion = protocol.create_completion(b"group", 1, [TaskResult(task_id, entry)])
                     queue.complete_tasks(node_id, completion, [[entry]])
     return executions
 
 
-def test_slice_of_a_map_with_large_results_has_few_holders():
-    executions = sorted(run_map(create_queues(queue_count=4, batch_count=4), MIN_CACHED_SIZE))
+@pytest.mark.parametrize("release_probability", [0.0, 0.3])
+def test_slice_of_a_map_with_large_results_has_few_holders(release_probability):
+    drivers = create_queues(queue_count=4, batch_count=4)
+    executions = sorted(run_map(drivers, MIN_CACHED_SIZE, release_probability))
     assert [index for index, _ in executions] == list(range(CALL_COUNT))
     holder_counts = [
         len({node_id for _, node_id in executions[start : start + CALLS_PER_WORKER]})
@@ -93,7 +100,7 @@ async def test_holder_sends_one_request_and_one_report_for_a_proxied_map(is_busy
         await wait_until(lambda: not submission.pending_count)
         counts = count_requests() - initial_counts
     request_count = counts[protocol.PULL.name] + counts[protocol.OFFER_EXTRA_SLOT.name]
-    assert request_count <= worker_count + is_busy * MAX_EXTRA_SLOT_REQUEST_COUNT
+    assert request_count == worker_count
     assert counts[protocol.COMPLETE.name] == worker_count
 
 

@@ -8,29 +8,49 @@ Nothing is reserved, so no worker waits for another (journal/lease-count.md).
 
 import bisect
 import itertools
-import operator
+from collections.abc import Mapping
 
 from recell.execution.protocol import TaskId
-from recell.execution.queue.records import Backlog, Waiter
-
-# Only this many of a backlog's oldest waiters are candidates, so a stream of small batches keeps its order.
-MAX_CANDIDATE_COUNT = 8
-
-_get_call_id = operator.attrgetter("id")
+from recell.execution.queue.records import Backlog, Lane, TaskSet, Waiter
 
 
-def find_nearest_calls(backlog: Backlog, fraction: float, max_count: int) -> tuple[Waiter, list[TaskId]]:
-    """Return a waiter of `backlog`, and up to `max_count` of its consecutive tasks around `fraction`."""
-    waiters = list(itertools.islice(backlog.waiters, MAX_CANDIDATE_COUNT))
-    start = min(waiter.batch.call_ids.start + waiter.batch.offset for waiter in waiters)
-    stop = max(waiter.batch.call_ids.stop + waiter.batch.offset for waiter in waiters)
-    candidates = []
-    for waiter in waiters:
-        target_id = start + int(fraction * (stop - start)) - waiter.batch.offset
-        calls = list(waiter.calls.values())
-        next_index = bisect.bisect(calls, target_id, key=_get_call_id)
-        for index in range(max(next_index - 1, 0), min(next_index + 1, len(calls))):
-            candidates.append((abs(calls[index].id - target_id), waiter, index))
-    _, waiter, index = min(candidates, key=operator.itemgetter(0))
-    first_index = max(min(index - max_count // 2, len(waiter.calls) - max_count), 0)
-    return waiter, list(itertools.islice(waiter.calls, first_index, first_index + max_count))
+def find_nearest_calls(
+    lane: Lane, sets: Mapping[TaskId, TaskSet], fraction: float, max_count: int
+) -> tuple[Waiter, list[TaskId]]:
+    """Return a waiter without a holder, and up to `max_count` of its tasks nearest to `fraction` of `lane`.
+
+    The fraction is of the positions from the oldest unfinished batch on.
+    """
+    backlog, oldest = lane.backlogs[None], next(iter(lane.batches))
+    positions, start = _update_positions(backlog), oldest.call_ids.start + oldest.offset
+    target = start + fraction * (lane.position_count - start)
+    low = high = bisect.bisect(positions, (target,))
+    chosen: Waiter | None = None
+    selected: list[tuple[int, TaskId]] = []
+    while len(selected) < max_count and high - low < len(positions):
+        is_lower = high == len(positions) or (
+            low > 0 and target - positions[low - 1][0] < positions[high][0] - target
+        )
+        item = positions[low - 1 if is_lower else high]
+        tasks = sets.get(item[1])
+        if waiter := next(filter(backlog.waiters.__contains__, tasks.waiters), None) if tasks else None:
+            if chosen and waiter is not chosen:
+                break
+            chosen = waiter
+            selected.append(item)
+        low, high = (low - 1, high) if is_lower else (low, high + 1)
+    assert chosen is not None
+    # The selected calls stay until a later search finds them claimed, because the caller may take fewer.
+    positions[low:high] = selected = sorted(set(selected))
+    return chosen, list(dict.fromkeys(task_id for _, task_id in selected))
+
+
+def _update_positions(backlog: Backlog) -> list[tuple[int, TaskId]]:
+    """Add the calls of the waiters that have joined `backlog` since the last call."""
+    new_waiters = list(itertools.takewhile(lambda item: not item.is_indexed, reversed(backlog.waiters)))
+    for waiter in new_waiters:
+        waiter.is_indexed, offset = True, waiter.batch.offset
+        backlog.positions += [(call.id + offset, task_id) for task_id, call in waiter.calls.items()]
+    if new_waiters:
+        backlog.positions.sort()
+    return backlog.positions

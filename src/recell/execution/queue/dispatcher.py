@@ -186,7 +186,8 @@ class Dispatcher:
             # The two lanes may take turns, so each lease needs two pulls.
             self._outbox.preemptions += self._workers.choose_peers(lane, 2 * lease_count)
             self._outbox.preemptions += [holder.peer for holder in lane.backlogs if holder]
-        if self._lanes.has_other_user(lane) and self.short_work.is_short(lane):
+        is_announced = lane.is_proxied and not (lane.open_count or lane.repeats)  # By the holders' wake-ups.
+        if not is_announced and self._lanes.has_other_user(lane) and self.short_work.is_short(lane):
             self._request_extra_slots([lane])
 
     def advance_time(self, elapsed: float) -> None:
@@ -228,13 +229,18 @@ class Dispatcher:
         """
         peers: dict[Hashable, None] = {}
         for lane in lanes[:MAX_EXTRA_SLOT_REQUEST_COUNT]:
-            holders = [holder.peer for holder in lane.backlogs if holder and not holder.is_lost]
+            holders = [
+                holder.peer
+                for holder in lane.backlogs
+                if holder and not (holder.is_lost or (lane.is_proxied and self._workers.is_waking(holder)))
+            ]
             if lane.idle_time and lane.open_count:
                 del holders[(MAX_EXTRA_SLOT_REQUEST_COUNT - len(peers)) // 2 :]
             peers |= dict.fromkeys(holders)
             if (count := min(2 * lane.queued_count, MAX_EXTRA_SLOT_REQUEST_COUNT - len(peers))) <= 0:
                 break
-            peers |= dict.fromkeys(self._workers.sample_eligible_peers(lane, count))
+            if lane.open_count or lane.repeats or not lane.is_proxied:
+                peers |= dict.fromkeys(self._workers.sample_eligible_peers(lane, count))
         self._outbox.extra_slot_requests += list(peers)[:MAX_EXTRA_SLOT_REQUEST_COUNT]
 
     def _find_lane(self, worker: WorkerRecord, preferred_groups: Sequence[GroupId] = ()) -> Lane | None:
@@ -360,9 +366,10 @@ class Dispatcher:
             backlog is lane.backlogs.get(None)
             and (lane.max_result_size is None or lane.max_result_size >= MIN_CACHED_SIZE)
             and len(self._workers) >= MIN_REORDERING_WORKER_COUNT
+            and next(iter(lane.batches)).call_ids[len(self._workers) :]  # Small batches keep their order.
             and lane.submitted_count > PROBING_BACKLOG * self._get_slot_share(lane)
         ):
-            return find_nearest_calls(backlog, self._workers.get_fraction(worker), max_count)
+            return find_nearest_calls(lane, self._table.sets, self._workers.get_fraction(worker), max_count)
         waiter = next(iter(backlog.waiters))
         return waiter, list(itertools.islice(waiter.calls, max_count))
 
@@ -399,7 +406,7 @@ class Dispatcher:
             lease.source = lease.source or owner.batch.source
             lease.gc_epoch = max(lease.gc_epoch, owner.batch.gc_epoch)
         if is_local:
-            backlog.wait_time = 0.0
+            backlog.wait_time, backlog.is_refused = 0.0, False
             self._counters["local_claims_total"] += len(lease.calls)
         self._open_late_backlogs(lane, [backlog])
         self._lanes.record_lease(lane, claims, lease.task_cost * len(lease.calls) or None)

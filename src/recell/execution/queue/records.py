@@ -58,6 +58,7 @@ class Backlog(msgspec.Struct, eq=False):
     is_announced: bool = False
     is_rerouted: bool = False
     is_refused: bool = False
+    positions: list[tuple[int, TaskId]] = []  # Sorted, for call_order.py. It may have calls that have left.
 
 
 class Lane(msgspec.Struct, eq=False):
@@ -168,6 +169,7 @@ class Lane(msgspec.Struct, eq=False):
             self.backlogs[holder] = Backlog(holder)
             self.set_open(self.backlogs[holder], holder is None)
         self.get_backlog(waiter.tasks).waiters[waiter] = None
+        waiter.is_indexed = False
         self._add_count(waiter.tasks, len(waiter.calls))
 
     def dequeue_calls(self, waiter: "Waiter") -> None:
@@ -228,6 +230,7 @@ class Waiter(msgspec.Struct, eq=False):
     calls: dict[TaskId, Call]
     precedes_attempt: bool = False
     wait_time: float = 0.0
+    is_indexed: bool = False  # Whether `Backlog.positions` has its calls.
 
     def get_index(self, task_id: TaskId) -> int:
         """Return the index by which outcomes name the call of `task_id`."""

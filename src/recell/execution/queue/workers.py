@@ -115,6 +115,9 @@ class WorkerRegistry:
     def is_parked(self, worker: WorkerRecord) -> bool:
         return worker in self._parked_others or worker in self._parked_home
 
+    def is_waking(self, worker: WorkerRecord) -> bool:
+        return worker.has_unanswered_wake or worker in self.unwoken_holders
+
     def may_be_idle(self, worker: WorkerRecord) -> bool:
         """Return whether `worker` is parked, or has had no time to answer its wake-up as a holder."""
         return self.is_parked(worker) or self.unwoken_holders.get(worker) or worker in self._pending_holders

@@ -40,7 +40,7 @@ from recell.execution.worker.process_pool import ProcessPool
 from recell.execution.worker.queue_links import QueueLinks, QueueListener
 from recell.execution.worker.reporter import Reporter
 from recell.execution.worker.scratch import create_cluster_file, create_scratch_directory
-from recell.execution.worker.slots import Slots
+from recell.execution.worker.slots import EXTRA_OFFER_DELAY, Slots
 from recell.execution.worker.stall_watch import SAMPLE_INTERVAL, StallWatch
 from recell.execution.worker.store_access import StoreAccess
 from recell.execution.worker.transient_values import TransientValues
@@ -318,6 +318,9 @@ class Worker:
         if lease.group_id != self._last_group_id:
             self._last_group_id = lease.group_id
             self._resources.slots.shorten_leases()
+        expected_duration = lease.task_cost * len(lease.calls)
+        if lease.is_proxied and not lease.is_extra and 0 < expected_duration <= EXTRA_OFFER_DELAY:
+            self._resources.slots.delay_extra_offers()
         run = LeaseRun(lease, self._resources)
         self._runs.add(run)
         self._changed.notify_all()

@@ -116,6 +116,10 @@ class Slots:
         """Record that a lease was too long, or that several groups compete for this worker."""
         self._shortening_time = self._loop.time()
 
+    def delay_extra_offers(self) -> None:
+        """Record that a regular slot will be free within EXTRA_OFFER_DELAY."""
+        self._release_time = self._loop.time()
+
     def get_task_time(self) -> float:
         """Return the clock of task timeouts. It advances at `cpu_share`, so extra leases cause none."""
         self._update_clock()

@@ -4,15 +4,19 @@ import asyncio
 import sys
 
 import pytest
+from msgspec.structs import replace
 
-from recell.execution import protocol
+from recell.execution import protocol, submission
 from recell.execution.messages import Call
 from recell.execution.queue.fair_share import MAX_ACTIVE_LANE_COUNT
+from recell.execution.queue_client import QueueClient
 from recell.execution.submission import MAX_UNCLAIMED_INPUT_COUNT, Submission, Window
 from recell.execution.worker.lease_run import INPUTS_PER_STEP, iterate_stored_contents
 from recell.formats.arguments import Composite
 from recell.formats.content import STORED_TAG
+from tests.execution.test_simulated_claims import GROUP, Workload
 from tests.execution.test_task_queue import ENTRY, QueueDriver, create_key
+from tests.support.simulation.loop import simulated, wait_until
 
 
 def submit_maps(driver, numbers, **options):
@@ -105,3 +109,32 @@ def test_worker_lists_the_inputs_of_a_large_reduction_in_separate_loop_steps():
     asyncio.run(list_contents())
     assert events[1::2] == [None] * 4
     assert [content for batch in events[::2] for content in batch] == contents
+
+
+@simulated
+async def test_maps_with_large_keywords_stay_in_the_client_while_the_workers_are_busy(monkeypatch):
+    def count_queued_maps():
+        queues = [node.services[-1]._queue for node in cluster.nodes.values()]
+        return len({lane.group.id for queue in queues for lane in queue.lanes if lane.queued_count})
+
+    def submit_map(index):
+        group = replace(GROUP, shared_keywords={"fields": bytes([index]) * submission.MIN_LARGE_GROUP_SIZE})
+        return queue_client.submit(
+            group, [workload.create_call(index)], record_outcomes, workload.errors.append
+        )
+
+    def record_outcomes(outcomes):
+        saved.extend(outcomes.saved)
+
+    monkeypatch.setattr(submission, "MAX_UNCLAIMED_GROUP_SIZE", 3 * submission.MIN_LARGE_GROUP_SIZE)
+    workload, saved = Workload(seed=0), []
+    async with workload.cluster as cluster:
+        await workload.start_worker("worker")
+        client = await workload.connect_client("alice")
+        queue_client = QueueClient(client, generator=cluster.random)
+        submissions = [client.pool.process.call(submit_map, index) for index in range(20)]
+        for cancelled in (submissions[2], submissions[10]):
+            client.pool.process.call(cancelled.cancel)
+        await asyncio.sleep(5.5)
+        assert count_queued_maps() == 3
+        await wait_until(lambda: len(saved) == 18)

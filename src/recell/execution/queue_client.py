@@ -15,6 +15,7 @@ from recell.execution.messages import Call, CallSource, Outcomes, TaskGroup
 from recell.execution.submission import (
     CALLS_PER_MESSAGE,
     CALLS_PER_PROXY,
+    GroupBudget,
     RoutedBatch,
     Submission,
     Window,
@@ -86,6 +87,7 @@ class QueueClient:
         self._batch_ids = itertools.count()
         self._batches: dict[int, RoutedBatch] = {}
         self._windows: dict[protocol.GroupId, Window] = {}
+        self._group_budget = GroupBudget()
         self._unsent: dict[str, list[RoutedBatch]] = {}
         self._connections: list[Connection] = []
         self._background = BackgroundTasks()
@@ -119,9 +121,12 @@ class QueueClient:
             len(calls),
             source,
         )
+        if submission.group.id not in self._windows:
+            self._group_budget.add_group(submission.group)
         window = self._windows.setdefault(submission.group.id, Window(len(self._store.routes.addresses)))
         window.backlog.append(submission)
         self._fill_window(submission.group.id)
+        self._admit_groups()
         return submission
 
     async def close(self) -> None:
@@ -150,15 +155,25 @@ class QueueClient:
     # Sending
 
     def _fill_window(self, group_id: protocol.GroupId) -> None:
-        if (window := self._windows.get(group_id)) is None:
+        if (window := self._windows.get(group_id)) is None or group_id in self._group_budget.waiting_sizes:
             return
         for submission, indexes in window.admit_calls():
             if self._should_use_proxy(window, submission, indexes):
                 self._route_to_proxies(window, submission, indexes)
             else:
                 self._route_calls(submission, indexes)
+        if not window.unclaimed_count:
+            self._release_group(group_id)
         if not window.call_count:
             del self._windows[group_id]
+
+    def _admit_groups(self) -> None:
+        for group_id in self._group_budget.admit_groups():
+            self._fill_window(group_id)
+
+    def _release_group(self, group_id: protocol.GroupId) -> None:
+        if self._group_budget.release_group(group_id):
+            asyncio.get_running_loop().call_soon(self._admit_groups)
 
     def _should_use_proxy(self, window: Window, submission: Submission, indexes: range) -> bool:
         node_count = len(self._store.routes.addresses)
@@ -309,6 +324,7 @@ class QueueClient:
 
     def _record_blockage(self, submission: Submission, update: protocol.BatchUpdate) -> None:
         now = asyncio.get_running_loop().time()
+        self._release_group(submission.group.id)
         if submission.blockage_time is None:
             submission.blockage_time = now
         if self._provide_worker and not self._is_providing_worker:

@@ -1,13 +1,19 @@
 """The client's record of one group's calls on their way through the task queues."""
 
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator, Sequence
 
 import msgspec
 
 from recell.execution.attachments import list_small_inputs
 from recell.execution.messages import Call, CallSource, Outcomes, TaskGroup
-from recell.execution.protocol import FUNCTION_ID_SIZE, MAX_LEASE_INPUT_SIZE, MIN_CACHED_SIZE, EncodedGroup
+from recell.execution.protocol import (
+    FUNCTION_ID_SIZE,
+    MAX_LEASE_INPUT_SIZE,
+    MIN_CACHED_SIZE,
+    EncodedGroup,
+    GroupId,
+)
 from recell.formats.arguments import Composite, list_stored_contents
 from recell.formats.content import get_size
 from recell.formats.digest import hash_parts
@@ -28,6 +34,9 @@ WINDOW_GROWTH = 8
 MAX_WINDOW_SIZE = 28_672
 # A call carries the name of each result in its RefLists. A group's unclaimed calls have about this many.
 MAX_UNCLAIMED_INPUT_COUNT = 500_000
+# A group carries those of its keywords. A client's large groups with unclaimed calls have this size.
+MAX_UNCLAIMED_GROUP_SIZE = 32 << 20
+MIN_LARGE_GROUP_SIZE = 32 << 10
 MIN_PROXIED_NODE_COUNT = 4
 # With fewer calls per store node, a proxy saves no messages.
 MIN_PROXIED_CALLS_PER_NODE = 4
@@ -140,7 +149,7 @@ class Window:
         self.may_use_proxy = True
         self.proxied_weight = 0
         self.backlog: deque[Submission] = deque()
-        self.call_count = self._unclaimed_count = 0
+        self.call_count = self.unclaimed_count = 0
         self._refill_size = compute_round_size(node_count)
         self._size = self._refill_size // 2
         self._proxied_size = node_count * PROXIED_WINDOW_SIZE_PER_NODE
@@ -153,21 +162,46 @@ class Window:
                 self.backlog.popleft()
                 continue
             input_count = _estimate_input_count(submission.calls[start : start + self._refill_size])
-            free_count = max(MAX_UNCLAIMED_INPUT_COUNT // input_count, 1) - self._unclaimed_count
+            free_count = max(MAX_UNCLAIMED_INPUT_COUNT // input_count, 1) - self.unclaimed_count
             if free_count <= 0:
                 return
             submission.next_index = min(start + min(self._refill_size, free_count), total_count)
             self.call_count += submission.next_index - start
-            self._unclaimed_count += submission.next_index - start
+            self.unclaimed_count += submission.next_index - start
             yield submission, range(start, submission.next_index)
 
     def record_progress(self, started_count: int, finished_count: int) -> None:
         self._size = min(self._size + WINDOW_GROWTH * max(started_count, 0), MAX_WINDOW_SIZE)
         self.call_count -= finished_count
-        self._unclaimed_count = min(max(self._unclaimed_count - started_count, 0), self.call_count)
+        self.unclaimed_count = min(max(self.unclaimed_count - started_count, 0), self.call_count)
 
     def _get_size(self) -> int:
         return max(self._size, self._proxied_size if self.may_use_proxy and self.proxied_weight else 0)
+
+
+class GroupBudget:
+    """Keeps large groups in the client, in order, while those before them wait for workers."""
+
+    def __init__(self) -> None:
+        self.waiting_sizes: OrderedDict[GroupId, int] = OrderedDict()
+        self._admitted_sizes: dict[GroupId, int] = {}
+        self._total_size = 0
+
+    def add_group(self, group: EncodedGroup) -> None:
+        if len(group.data) >= MIN_LARGE_GROUP_SIZE:
+            self.waiting_sizes[group.id] = len(group.data)
+
+    def release_group(self, group_id: GroupId) -> bool:
+        """Record that the calls of `group_id` are claimed or blocked. Return whether that frees any bytes."""
+        self._total_size -= (size := self._admitted_sizes.pop(group_id, 0))
+        return size > 0
+
+    def admit_groups(self) -> Iterator[GroupId]:
+        while self.waiting_sizes and self._total_size < MAX_UNCLAIMED_GROUP_SIZE:
+            group_id, size = self.waiting_sizes.popitem(last=False)
+            self._admitted_sizes[group_id] = size
+            self._total_size += size
+            yield group_id
 
 
 def encode_group(group: TaskGroup) -> EncodedGroup:

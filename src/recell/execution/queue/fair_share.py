@@ -24,6 +24,7 @@ class _UserShare:
         self.nested_lanes: dict[Lane, None] = {}
         self._sampled_lanes: list[Lane] = []
         self._unsampled_lanes: list[Lane] = []
+        self._active_lanes: dict[Lane, None] = {}  # Emptied by each change of the rotation or the sample.
 
     def select_active_lanes(self, max_count: int) -> Collection[Lane]:
         """Return all lanes, or else the next and the latest of the rotation, and this tick's sample.
@@ -32,10 +33,20 @@ class _UserShare:
         """
         if len(self.lanes) <= max_count:
             return self.lanes.values()
-        next_lanes = itertools.islice(self.queued_lanes, max_count // 3)
-        latest_lanes = itertools.islice(reversed(self.queued_lanes), max_count // 3)
-        sampled_lanes = filter(self.queued_lanes.__contains__, self._sampled_lanes)
-        return dict.fromkeys(itertools.chain(next_lanes, sampled_lanes, latest_lanes))
+        if not self._active_lanes:
+            next_lanes = itertools.islice(self.queued_lanes, max_count // 3)
+            latest_lanes = itertools.islice(reversed(self.queued_lanes), max_count // 3)
+            sampled_lanes = filter(self.queued_lanes.__contains__, self._sampled_lanes)
+            self._active_lanes = dict.fromkeys(itertools.chain(next_lanes, sampled_lanes, latest_lanes))
+        return self._active_lanes
+
+    def move_lane(self, lane: Lane, *, is_last: bool) -> None:
+        """Put `lane` at one end of `queued_lanes`, or remove it if it has no queued calls."""
+        self.queued_lanes.pop(lane, None)
+        self._active_lanes = {}
+        if lane.queued_count:
+            self.queued_lanes[lane] = None
+            self.queued_lanes.move_to_end(lane, last=is_last)
 
     def advance_sample(self, max_count: int) -> None:
         """Sample each of `queued_lanes` in turn. Remove those that lost their calls without a lease."""
@@ -43,9 +54,10 @@ class _UserShare:
             self._unsampled_lanes = list(self.queued_lanes)
         self._sampled_lanes = self._unsampled_lanes[-(max_count // 3) :]
         del self._unsampled_lanes[-(max_count // 3) :]
-        for lane in list(self.select_active_lanes(max_count)):
+        self._active_lanes = {}
+        for lane in self.select_active_lanes(max_count):
             if not lane.queued_count:
-                self.queued_lanes.pop(lane, None)
+                self.move_lane(lane, is_last=True)
 
     def iterate_lanes(self, worker: WorkerRecord, max_count: int) -> Iterator[Lane]:
         """Yield the lanes with calls for `worker` in rotation, and last those with only other holders' calls.
@@ -114,15 +126,13 @@ class FairShare:
 
     def record_queued_calls(self, lane: Lane) -> None:
         """Add `lane` to the rotation if it has queued calls. It goes first unless it has had a lease."""
-        queued_lanes = self._shares[lane.charged_user].queued_lanes
-        if lane.queued_count and lane not in queued_lanes:
-            queued_lanes[lane] = None
-            queued_lanes.move_to_end(lane, last=bool(lane.worker_ids))
+        if lane not in (share := self._shares[lane.charged_user]).queued_lanes:
+            share.move_lane(lane, is_last=bool(lane.worker_ids))
 
     def close_lane(self, lane: Lane) -> None:
         share = self._shares[lane.charged_user]
         share.nested_lanes.pop(lane, None)
-        share.queued_lanes.pop(lane, None)
+        share.move_lane(lane, is_last=True)
         del share.lanes[_get_key(lane)], self.all_lanes[lane], self._lanes_by_group[lane.group.id][lane]
         self.timeout_lane_count -= bool(lane.group.timeout)
         if not self._lanes_by_group[lane.group.id]:
@@ -165,9 +175,7 @@ class FairShare:
         self.usage.start_lease(lane, claims, expected_duration)
         share = self._shares[lane.charged_user]
         share.lanes.move_to_end(_get_key(lane))
-        share.queued_lanes.pop(lane, None)
-        if lane.queued_count:
-            share.queued_lanes[lane] = None
+        share.move_lane(lane, is_last=True)
 
     def advance_samples(self) -> None:
         """Call this at the start of a tick, so that the workers that it wakes find the same lanes."""

@@ -63,6 +63,17 @@ def test_own_calls_precede_those_of_another_holder_until_it_is_overdue(wait_time
     assert pull_all(driver, "second") == expected
 
 
+@pytest.mark.parametrize(("wait_time", "expected"), [(9.9, []), (10.1, [0])])
+def test_call_with_a_large_affinity_waits_only_seconds_for_a_busy_holder(wait_time, expected):
+    driver = create_driver(busy=[], idle=[])
+    driver.submit_calls("alice", [0], affinities={0: (0, 100 * LARGE_SIZE)})
+    driver.answer_lookups()
+    driver.read_outbox()
+    driver.queue.dispatcher.decline_wake("busy")
+    driver.queue.advance_time(wait_time)
+    assert pull_all(driver, "idle") == expected
+
+
 def test_task_goes_to_the_holder_of_most_bytes():
     contents = [create_content(number, size * 10**7) for number, size in enumerate([3, 2, 2])]
     driver = create_driver(first=contents[:1], second=contents[1:])

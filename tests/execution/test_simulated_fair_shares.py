@@ -41,14 +41,19 @@ class SharedWorkload(Workload):
             await asyncio.sleep(1)
             yield
 
+    async def execute_tasks(self, name, task_ids):
+        """Return the duration of each task, once the worker `name` has run them."""
+        durations = list(map(self._durations.get, task_ids))
+        await asyncio.sleep(sum(durations))
+        return durations
+
     async def start_worker(self, name, slot_count):
         client = await self.connect_client(name)
         process = client.pool.process
 
         async def run_lease(lease, token, queue):
-            durations = list(map(self._durations.get, lease.task_ids))
             self.execution_counts.update(lease.task_ids)
-            await asyncio.sleep(sum(durations))
+            durations = await self.execute_tasks(name, lease.task_ids)
             self.slot_seconds[lease.user] += sum(durations)
             slots.remove_lease(token)
             if lease.is_extra and not lease.is_last_extra:

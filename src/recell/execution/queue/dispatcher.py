@@ -61,6 +61,9 @@ PROXIED_RESERVATION_DURATION = 2.0
 # announcements. A holder that has not refused them gets this many seconds, and leases of this duration.
 MIN_PROXIED_RESERVATION_DURATION = 0.5
 MAX_PROXIED_LEASE_DURATION = 0.25
+# The inputs of calls with an affinity do not come from the store nodes, and their size may be an overestimate.
+# An idle worker may take those that their holder has left for this many seconds.
+MAX_AFFINITY_WAIT = 10.0
 # Workers with calls of their own may take this many bytes a second of absent holders' inputs from a queue,
 # and any calls that take this many times as long as their transfer. A holder is absent if it has not pulled
 # for this many seconds. Any other holder will come for its calls as soon as the taker would have run its own.
@@ -277,6 +280,7 @@ class Dispatcher:
             # The holder has about as many calls in each of the lane's other queues.
             remaining_time = (backlog.count - 1) * queue_count * task_cost / holder.info.slot_count
             is_late = backlog.wait_time + remaining_time > max(max_wait, min_wait)
+            is_late |= backlog.wait_time > MAX_AFFINITY_WAIT and _has_affinity(backlog)
             is_open = is_late or holder.is_lost or not holder.accepts_lane(lane)
             if is_open or backlog in lane.open_backlogs:
                 lane.set_open(backlog, is_open)
@@ -421,6 +425,11 @@ class Dispatcher:
 def get_min_reservation_duration(lane: Lane, backlog: Backlog) -> float:
     is_extended = lane.is_proxied and not backlog.is_refused
     return MIN_PROXIED_RESERVATION_DURATION if is_extended else MIN_RESERVATION_DURATION
+
+
+def _has_affinity(backlog: Backlog) -> bool:
+    calls = next(iter(backlog.waiters)).calls.values()
+    return any(call.affinity for call in itertools.islice(calls, 1))
 
 
 def _has_local_work(worker: WorkerRecord, lanes: Iterable[Lane]) -> bool:

@@ -1,5 +1,6 @@
 """Translates the part of a Dask graph that some keys need into a `graph.Graph`."""
 
+import operator
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -81,9 +82,13 @@ def translate_source(
             key, operation, operand_keys, operands = stack.pop()
             operands.append(node)
             if window_start is not None and len(nodes) >= window_end:
-                should_continue = on_window(Graph(nodes[window_start:], [], source.is_threaded, source.grids))
+                window = nodes[window_start:]
+                has_calls = Kind.OPAQUE in map(operator.attrgetter("kind"), window)
+                should_continue = on_window(Graph(window, [], source.is_threaded, source.grids))
                 window_start = len(nodes) if should_continue else None
-                window_length = min(2 * window_length, costs.MAX_WINDOW_LENGTH)
+                # Workers would finish the calls of this window long before a longer one is planned.
+                max_length = costs.WINDOW_LENGTH if has_calls else costs.MAX_WINDOW_LENGTH
+                window_length = min(2 * window_length, max_length)
                 window_end = len(nodes) + window_length
 
 

@@ -1,6 +1,7 @@
 """How much a graph reads and stores."""
 
 import os
+import types
 
 import dask.array as da
 import dask.dataframe as dd
@@ -13,6 +14,7 @@ import zarr
 from recell.client.dask.graph import costs
 from recell.client.dask.graph.translation import translate_graph
 from recell.client.dask.internals import optimize_collection
+from recell.client.dask.planning import affinity
 from recell.client.dask.planning.grouping import group_saved_nodes
 from recell.client.dask.planning.saved_nodes import plan_graph
 from recell.client.dask.submission import Submission
@@ -220,3 +222,34 @@ def test_calls_start_during_translation_with_the_tasks_of_a_whole_plan(session, 
         result.compute()
     assert early_counts[0] > blocks.npartitions and early_counts[1] == 0
     assert log.get_counts().executed == 0 < log.get_counts().reused
+
+
+def test_windows_with_calls_do_not_grow(session, source, monkeypatch):
+    lengths, submit_window = [], Submission.submit_window
+
+    def record_length(instance, window):
+        lengths.append(len(window.nodes))
+        return submit_window(instance, window)
+
+    monkeypatch.setattr(Submission, "submit_window", record_length)
+    monkeypatch.setattr(costs, "WINDOW_LENGTH", 30)
+    result = da.from_zarr(source).map_blocks(lambda block: np.sort(block[:, :1]), chunks=(4, 1, SHAPE[2]))
+    np.testing.assert_array_equal(result.compute(), np.sort(source[:, :1]))
+    assert len(lengths) > 3 and set(lengths) == {30}
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_call_waits_longer_for_the_worker_that_read_a_shared_file(session, tmp_path, monkeypatch, is_shared):
+    values = np.random.default_rng().random((2, 2**15))
+    xr.Dataset({"tas": (("time", "x"), values)}).to_netcdf(path := tmp_path / "input.nc")
+    monkeypatch.setattr(
+        affinity, "get_mount_table", lambda: types.SimpleNamespace(has_shared_mounts=is_shared)
+    )
+    dataset = xr.open_mfdataset([path], parallel=True)
+    with session.submitter.record_tasks() as log:
+        dataset.tas.data.map_blocks(
+            lambda block: np.sort(block[:1]), chunks=(1, 2**15), dtype=float
+        ).compute()
+    (hashing,), (call,) = (batch.affinities for batch in log.batches)
+    assert hashing == call
+    assert call[1] == values.nbytes + is_shared * affinity.SHARED_FILE_SIZE

@@ -61,7 +61,7 @@ PROXIED_RESERVATION_DURATION = 2.0
 # announcements. A holder that has not refused them gets this many seconds, and leases of this duration.
 MIN_PROXIED_RESERVATION_DURATION = 0.5
 MAX_PROXIED_LEASE_DURATION = 0.25
-# The inputs of calls with an affinity do not come from the store nodes, and their size may be an overestimate.
+# The inputs of calls with an affinity do not come from the store, and their size may be an overestimate.
 # An idle worker may take those that their holder has left for this many seconds.
 MAX_AFFINITY_WAIT = 10.0
 # Workers with calls of their own may take this many bytes a second of absent holders' inputs from a queue,

@@ -2,11 +2,12 @@
 
 python -P benchmarks/run_spans.py run NOTEBOOK
 
-A span is a call of one of FUNCTIONS, a request or a handshake: its Unix start and end times, its name, and
-the CPU seconds of its thread. The last one has the CPU seconds of the process.
+A span is a call of one of FUNCTIONS, a request, a handshake or a garbage collection: its Unix start and
+end times, its name, and the CPU seconds of its thread. The last one has those of the process.
 """
 
 import functools
+import gc
 import json
 import os
 import posix
@@ -67,6 +68,13 @@ def _instrument_function(target: str, module: object) -> None:
     setattr(owner, name, replacement)
 
 
+def _record_collection(phase: str, details: dict[str, int], start_times: list[float] = []) -> None:  # noqa: B006
+    if phase == "start":
+        start_times[:] = time.time(), time.thread_time()
+    elif (cpu_seconds := time.thread_time() - start_times[1]) > 0.002:
+        _spans.append((start_times[0], time.time(), f"collection {details['generation']}", cpu_seconds))
+
+
 def _write_spans_at_end(module: object) -> None:
     end_run = module.ControllerConnection.end_run
 
@@ -84,4 +92,5 @@ if __name__ == "__main__":
     for item in (*FUNCTIONS, *COROUTINES):
         call_after_import(f"recell.{item.partition(':')[0]}", functools.partial(_instrument_function, item))
     call_after_import("recell.notebook.cell_process", _write_spans_at_end)
+    gc.callbacks.append(_record_collection)
     main()

@@ -8,11 +8,12 @@ MIN_PROMOTED_OBJECT_COUNT = 10_000
 
 
 @contextlib.contextmanager
-def pause_cyclic_gc(freezes_objects: bool = False) -> Iterator[None]:
+def pause_cyclic_gc(freezes_objects: bool = False, promotes_objects: bool = True) -> Iterator[None]:
     """Disable the collector. If many new objects survive, move them to the oldest generation unscanned.
 
     They stay collectable, and the collector's thresholds are not changed for user code.
     If `freezes_objects`, all objects are instead exempt from collection, until a later call promotes some.
+    Unless `promotes_objects`, they stay in their generations, and the exempt ones stay exempt.
     """
     if not gc.isenabled():
         yield
@@ -21,7 +22,7 @@ def pause_cyclic_gc(freezes_objects: bool = False) -> Iterator[None]:
     try:
         yield
     finally:
-        if gc.get_count()[0] >= MIN_PROMOTED_OBJECT_COUNT:
+        if promotes_objects and gc.get_count()[0] >= MIN_PROMOTED_OBJECT_COUNT:
             gc.freeze()
             if not freezes_objects:
                 gc.unfreeze()

@@ -105,15 +105,15 @@ class InterpreterState:
         self.process_settings = process_settings
         self.running_cell: InterruptedCell | None = None
         self.find_unused_settings: Callable[[Origin, list[str]], set[str]] = lambda origin, names: set()
-        self.imports = DeferredImports()
+        self.imports = DeferredImports(lambda: self.freezer.prepare_deferred_import())
         self.variables = self.create_variables()
         self.replayer = Replayer(
             self.variables,
-            functools.partial(execute_in_isolation, self, lambda origin: self._isolate_files(origin)),
+            functools.partial(execute_in_isolation, self, self._isolate_replay),
             lambda event: self._emit(event),
             is_interactive,
         )
-        self.freezer = LibraryFreezer(self.variables.collect_namespace_values)
+        self.freezer: LibraryFreezer = LibraryFreezer(self.variables.collect_namespace_values)
         self.modules = ModuleState(
             shell.namespace.globals,
             directory,
@@ -254,6 +254,10 @@ class InterpreterState:
             for item in self.accumulated_states:
                 stack.enter_context(item.use_settings(settings))
             yield
+
+    def _isolate_replay(self, origin: Origin) -> contextlib.AbstractContextManager[None]:
+        self.freezer.record_replay()
+        return self._isolate_files(origin)
 
     def _prepare_libraries(self, origins: list[Origin]) -> None:
         listener = RepeatedImports(self.libraries.objects)

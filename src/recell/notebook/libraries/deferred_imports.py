@@ -8,7 +8,7 @@ import contextlib
 import importlib
 import sys
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from recell.fingerprint.environment import is_library_path
@@ -26,9 +26,13 @@ _HDF5_PACKAGES = frozenset({"h5py", "netCDF4"})
 
 
 class DeferredImports:
-    """`duration` is the time spent importing, in seconds, also for the libraries that cells import."""
+    """`duration` is the time spent importing, in seconds, also for the libraries that cells import.
 
-    def __init__(self) -> None:
+    `pause_collector` returns the context of each import of one of DEFERRED_PACKAGES.
+    """
+
+    def __init__(self, pause_collector: Callable[[], contextlib.AbstractContextManager[None]]) -> None:
+        self._pause_collector = pause_collector
         self.duration = 0.0
         self._is_importing = False
         self._used_packages: set[str] = set()
@@ -47,6 +51,9 @@ class DeferredImports:
         """Import it before any run has started, so that no cell uses it yet and no run has waited."""
         self._import_module(_get_import_group(module_name), module_name)
         self.duration = 0.0
+
+    def has_pending_modules(self) -> bool:
+        return bool(self._pending)
 
     def is_pending(self, module_name: str) -> bool:
         """Return whether `module_name` awaits import, as part of a deferred package that is in use."""
@@ -79,8 +86,12 @@ class DeferredImports:
 
     def _import_module(self, package: str, module_name: str) -> None:
         self._attempted_modules.add(module_name)
-        with contextlib.nullcontext() if is_local_module(package) else self._run_import():
-            if package in DEFERRED_PACKAGES - _HDF5_PACKAGES and module_name not in sys.modules:
+        is_large = package in DEFERRED_PACKAGES and module_name not in sys.modules
+        with (
+            self._pause_collector() if is_large else contextlib.nullcontext(),
+            contextlib.nullcontext() if is_local_module(package) else self._run_import(),
+        ):
+            if is_large and package not in _HDF5_PACKAGES:
                 call_unfiltered(importlib.import_module, module_name)
             else:
                 importlib.import_module(module_name)

@@ -2,7 +2,7 @@
 
 Scanning them takes 70 ms in each full collection (journal/kernel-overhead.md). `gc.freeze` exempts every
 object, so it is used only while the notebook has no data that could become cyclic garbage. A large import
-after that ends the exemption.
+statement after that ends the exemption.
 """
 
 import ast
@@ -21,6 +21,14 @@ class LibraryFreezer:
     def __init__(self, collect_values: Callable[[], dict[str, object]]) -> None:
         self._collect_values = collect_values
         self._may_have_garbage = False
+
+    def record_replay(self) -> None:
+        self._may_have_garbage = True
+
+    def prepare_deferred_import(self) -> contextlib.AbstractContextManager[None]:
+        """Return the context in which to repeat an import of a restored cell."""
+        has_no_data = not self._may_have_garbage and all(map(_is_permanent, self._collect_values().values()))
+        return pause_cyclic_gc(freezes_objects=has_no_data, promotes_objects=has_no_data)
 
     def prepare_statement(self, statement: ast.stmt) -> contextlib.AbstractContextManager[None]:
         """Return the context in which to execute the top-level `statement`."""

@@ -59,6 +59,18 @@ def test_frames_round_trip_through_branch_blobs(seed, monkeypatch, tmp_path):
         assert read_frames(path, get_signature(path), frame_counts.get(contents[0], 0)) == frames
 
 
+def test_content_with_prefetched_chunks_is_read_without_the_store(monkeypatch):
+    monkeypatch.setattr(merkle, "MAX_CHILD_COUNT", 3)
+    generator, store = random.Random(0), MemoryBlobStore()
+    client, frame = ContentClient(store), generator.randbytes(2 * CHUNK_SIZE + 1)
+    (content,) = asyncio.run(client.put([Payload([frame], generator.randbytes(32 * 8))]))
+
+    asyncio.run(client.prefetch_chunks(content))
+    store.clear()
+
+    assert bytes(asyncio.run(client.get([content]))[0][0]) == frame
+
+
 @pytest.mark.parametrize("size", BOUNDARY_SIZES)
 def test_file_has_the_content_of_its_bytes(size, tmp_path):
     data = random.Random(size).randbytes(size)

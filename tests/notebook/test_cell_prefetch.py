@@ -1,11 +1,14 @@
 """Restoring several cells shares its round trips, and no prefetched answer outlives an execution."""
 
 import os
+import time
 
+import recell
 from recell.client.session import get_session
 from recell.notebook.cell_index import CellIndex, Miss
 from recell.notebook.state import State
 from tests.notebook.test_cell_races import prepare_save
+from tests.support.cluster import wait_until
 from tests.support.notebooks import Project
 
 
@@ -51,3 +54,25 @@ def test_cell_is_not_restored_after_a_forced_cell_above_it_replaced_its_task(clu
     ]
     first_texts, texts = (project.run(cells).texts for _ in range(2))
     assert texts[1] == texts[2] != first_texts[2]
+
+
+def test_function_of_a_dependent_map_is_uploaded_before_its_inputs_are_saved(cluster, tmp_path):
+    @recell.task(cache=False)
+    def wait_for_file(path, value):
+        while not os.path.exists(path):
+            time.sleep(0.01)
+        return value
+
+    @recell.task
+    def double_value(value):
+        return 2 * value
+
+    path = tmp_path / "released"
+    with get_session().submitter.record_tasks():
+        try:
+            refs = double_value.map(wait_for_file.map([str(path)] * 2, [1, 2]))
+            ((batch, _),) = refs.segments
+            wait_until(lambda: batch.upload and batch.upload.done())
+        finally:
+            path.touch()
+        assert refs.result() == [2, 4]

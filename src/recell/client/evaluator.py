@@ -120,6 +120,8 @@ class Evaluator:
         batch.listeners.append(release_batch)
         release_batch([])  # It may have been cancelled before it started.
         DependencyTracker(batch, self._queue_lookup, self._queue_failure).start()
+        if len(batch.results) > 1:
+            self.resolver.schedule_upload(batch)
 
     def _queue_failure(self, batch: Batch, indices: Sequence[int], error: BaseException) -> None:
         # A direct call would recurse once per task of a dependency chain.

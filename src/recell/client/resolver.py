@@ -90,6 +90,7 @@ class Resolver:
         self._candidates: list[Candidate] = []
         # If GC reclaims one of these, the worker reports it missing and it is uploaded again.
         self._uploaded_functions: set[bytes] = set()
+        self._scheduled_uploads: list[Batch] = []
         self._is_matching = False
         self._matching_timer: asyncio.TimerHandle | None = None
         self._publication_count = 0
@@ -237,6 +238,19 @@ class Resolver:
                         batch.on_first_miss(batch.name, batch.first_missed_fingerprint)
                 for part in self._abandoned.split_calls(batch, indices, calls):
                     self._submit_calls(batch, *part)
+
+    def schedule_upload(self, batch: Batch) -> None:
+        """Upload the small function of `batch` while it waits for its inputs, with those of this step."""
+
+        def start_uploads() -> None:
+            batches, self._scheduled_uploads = self._scheduled_uploads, []
+            self._start_upload(
+                [item for item in batches if item.pending_count and _is_worth_early_upload(item)]
+            )
+
+        if not self._scheduled_uploads:
+            asyncio.get_running_loop().call_soon(start_uploads)
+        self._scheduled_uploads.append(batch)
 
     def _start_upload(self, batches: Iterable[Batch]) -> None:
         if new_batches := [batch for batch in batches if batch.upload is None]:

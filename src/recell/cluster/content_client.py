@@ -63,9 +63,15 @@ class BlobStore(Protocol):
 
 
 class ContentClient:
-    """Verifies what it reads, except in `stream_nodes`. `fallbacks` serve the blobs that `store` lacks."""
+    """Verifies what it reads, except in `stream_nodes`. `fallbacks` serve the blobs that `store` lacks.
 
-    def __init__(self, store: BlobStore) -> None:
+    `on_fetch` receives the blobs that each read gets from `store`.
+    """
+
+    def __init__(
+        self, store: BlobStore, on_fetch: Callable[[Iterable[Blob]], None] = lambda blobs: None
+    ) -> None:
+        self._on_fetch = on_fetch
         self.fallbacks: list[BlobSource] = []
         self._store = store
         self._kept_blobs: dict[Digest, Blob] = {}
@@ -86,6 +92,17 @@ class ContentClient:
                 is_finished.set()
                 for digest in prefetches:
                     del self._prefetches[digest]
+
+    async def prefetch_chunks(self, content: Content) -> None:
+        """As `prefetch`, for every blob that a read of the stored `content` needs, whatever its size."""
+        if (digest := get_digest(content)) in self._kept_blobs or digest in self._prefetches:
+            return
+        is_finished = self._prefetches[digest] = asyncio.Event()
+        try:
+            await ContentClient(self._store, self.keep_blobs).get([content])
+        finally:
+            is_finished.set()
+            del self._prefetches[digest]
 
     def keep_trees(self, trees: Iterable[ContentTree]) -> None:
         """As `prefetch`, for records that this process has built and stored."""
@@ -297,6 +314,7 @@ class ContentClient:
         if all(kept_blobs := list(map(self._kept_blobs.get, digests))):
             return kept_blobs
         blobs = await self._store.get_blobs(digests)
+        self._on_fetch(filter(None, blobs))
         for fallback in () if all(blobs) else self.fallbacks:
             if absent := [index for index, blob in enumerate(blobs) if blob is None]:
                 fetched = await fallback([digests[index] for index in absent])

@@ -51,17 +51,18 @@ def test_waiting_cell_does_not_depend_on_the_imported_library(project):
     assert (result.statuses[3], result.texts[4]) == ("restored", "3.0\n")
 
 
-def run_with_remote_check(project, cells, awaited_module):
-    """Run `cells`, with a check of data/ that ends only once the import of `awaited_module` has begun."""
+def run_with_remote_check(project, cells, awaited_module, setup="", delay=0):
+    """Run `cells`, with a check of data/ that ends `delay` s after `awaited_module` begins to import."""
     project.write_notebook(cells)
     launcher = f"""
 import sys, threading, time
 from recell.__main__ import main
 from recell.tracing.observations.validation import Validator
-
+{setup}
 def find_changes(self, observations, original=Validator.find_changes):
     while "validation" in threading.current_thread().name and {awaited_module!r} not in sys.modules:
         time.sleep(0.01)
+    time.sleep({delay} * ("validation" in threading.current_thread().name))
     return original(self, observations)
 
 Validator.find_changes = find_changes
@@ -106,6 +107,62 @@ def test_module_is_not_imported_before_the_setting_that_preceded_it(project):
     project.run(cells)
     cells.append("print(array_api.SCIPY_ARRAY_API, pandas.NA)")
     assert run_with_remote_check(project, cells, "pandas") == "remote\n1 <NA>\n"
+
+
+def test_library_of_a_later_cell_is_imported_during_a_long_check(project):
+    project.write_file("data/size.txt", "3")
+    cells = ["import scipy, pandas", "size = int(open('data/size.txt').read())"]
+    project.run(cells)
+    cells += ["print(scipy.__name__)", "print(pandas.NA)"]
+    assert run_with_remote_check(project, cells, "pandas") == "remote\nscipy\n<NA>\n"
+
+
+def test_library_of_a_later_cell_does_not_delay_a_short_check(project):
+    project.write_file("data/size.txt", "3")
+    cells = ["import sys, scipy, pandas", "size = int(open('data/size.txt').read())"]
+    project.run(cells)
+    cells += ["print(scipy.__name__, 'pandas' in sys.modules)", "print(pandas.NA)"]
+    setup = """
+from recell.libraries.import_hooks import call_after_import
+call_after_import("recell.notebook.runner", lambda module: setattr(module, "LATER_IMPORT_DELAY", 600))
+"""
+    assert run_with_remote_check(project, cells, "scipy", setup, 2) == "remote\nscipy False\n<NA>\n"
+
+
+@pytest.mark.parametrize(("suffix", "expected"), [("", "True"), ("; sys.setrecursionlimit(1234)", "False")])
+def test_next_cells_library_is_imported_while_a_new_cell_is_saved(project, suffix, expected):
+    project.run(["import sys, pandas"])
+    project.write_notebook(["import sys, pandas", f"size = 3{suffix}", "print(size, pandas.NA)"])
+    launcher = """
+import sys
+from recell.__main__ import main
+from recell.notebook.cell_index import CellIndex
+
+def save_contents(*arguments, original=CellIndex.save_contents):
+    held_count = original(*arguments)
+    print("pandas" in sys.modules, flush=True)
+    return held_count
+
+CellIndex.save_contents = save_contents
+main()
+"""
+    project.environment |= {"RECELL_PRELOAD": "off"}
+    output = project.run_python("-c", launcher, "run", str(project.notebook_path)).stdout
+    assert next(word for word in output.split() if word in ("True", "False")) == expected
+    assert "3 <NA>" in output
+
+
+def test_deferred_import_is_exempt_from_collection_but_no_variable_is(project):
+    project.environment |= {"RECELL_PRELOAD": "off"}
+    imports = "import gc, weakref, pandas, matplotlib.pyplot as plt"
+    project.run([imports])
+    cells = [
+        "pandas.NA\nprint(gc.get_freeze_count() > 50_000)",
+        "class Node: pass\nnode = Node()\nnode.cycle = node",
+        "plt.rcParams\nprint(gc.get_freeze_count() > 50_000, any(item is node for item in gc.get_objects()))",
+    ]
+    texts = project.run([imports, *cells]).texts
+    assert (texts[1], texts[3]) == ("True\n", "True True\n")
 
 
 def test_xarray_imports_dask_array_only_once_it_is_used(project):

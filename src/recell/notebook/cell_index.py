@@ -9,7 +9,7 @@ import contextlib
 import functools
 import itertools
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from dataclasses import dataclass, field
 from types import MappingProxyType
 from typing import NamedTuple
@@ -129,6 +129,8 @@ class Miss:
 
 
 LOST_RESULTS = "saved results were lost or invalidated"
+# In seconds. After a quicker search, `on_wait` is better spent during the checks that the search starts.
+MAX_PROMPT_SEARCH_DURATION = 0.08
 
 
 def create_unindexed_cell(record: CellRecord) -> SavedCell:
@@ -177,7 +179,8 @@ class CellIndex:
     """Consults the session's namespace before the shared one, and publishes to the former.
 
     Changes to the paths in `pending_paths` are not counted, for a caller that does not install effects.
-    `on_wait` is called while subprocesses check the inputs of a cell.
+    `on_wait` is called while other processes check the inputs of a cell or answer `prefetch_cells` slowly,
+    and `on_save` while a cell is saved.
     """
 
     def __init__(self, session: Session, notebook_name: str = "") -> None:
@@ -186,6 +189,7 @@ class CellIndex:
         self.date_readings: dict[Content, list[Observation]] = {}  # By record of observations.
         self.lookups: dict[Digest, Lookup] = {}
         self.on_wait: Callable[[], object] = lambda: None
+        self.on_save: Callable[[], object] = lambda: None
         self._session = session
         self._position_name = (EntryKind.TASK, compute_position_fingerprint(notebook_name))
         # The read sets that each source last had. Every lookup checks them.
@@ -230,7 +234,7 @@ class CellIndex:
                 ]
         names += [_get_name(item) for item in previous_entries if item.kind is EntryKind.CELL]
         if examples := list(itertools.chain.from_iterable(by_code.values())):
-            self._listings = self._fetch_listings(list(dict.fromkeys(names)), examples)
+            self._listings = self._fetch_listings(list(dict.fromkeys(names)), examples, self.on_wait)
             self._are_listings_early = True
 
     def discard_prefetched_cells(self) -> None:
@@ -253,9 +257,10 @@ class CellIndex:
             code, examples = next_cell[0], self._examples.get(next_cell[0], [])
             read_sets = [_resolve_example(*next_cell, example) for example in examples]
             exchange.search = self._create_search(self._list_names(code, read_sets), examples)
-        outcome = session.store.run(
-            session.confirmer.save_cell(cell.entry, cell.unsaved_trees, exchange, session.namespace)
-        )
+        request = session.confirmer.save_cell(cell.entry, cell.unsaved_trees, exchange, session.namespace)
+        with session.store.run_meanwhile(request) as response:
+            self.on_save()
+        outcome = response.result()
         if outcome.findings:
             self._listings, self._are_listings_early = outcome.findings.listings, False
             prefetch_outputs(session, outcome.findings)
@@ -505,11 +510,16 @@ class CellIndex:
         known_blobs = get_roots(entry.result for entry, _ in examples)
         return Search(self.make_keys(names), self._session.namespace, known_blobs)
 
-    def _fetch_listings(self, names: list[KeyName], examples: list[Example]) -> list[Listing]:
+    def _fetch_listings(
+        self, names: list[KeyName], examples: list[Example], on_wait: Callable[[], object] = lambda: None
+    ) -> list[Listing]:
         """Look `names` up, and once more in the same round trip if they have a cell."""
         session = self._session
-        findings = session.store.run(session.confirmer.find_cells(self._create_search(names, examples)))
-        prefetch_outputs(session, findings)
+        request = session.confirmer.find_cells(self._create_search(names, examples))
+        with session.store.run_meanwhile(request) as response:
+            if wait([response], MAX_PROMPT_SEARCH_DURATION).not_done:
+                on_wait()
+        prefetch_outputs(session, findings := response.result())
         return findings.listings
 
     def _fetch_candidates(self, code: Digest, read_sets: list[ReadSet], observe: Observer) -> list[Candidate]:

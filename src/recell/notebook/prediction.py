@@ -6,11 +6,12 @@ costs time. No variable is ever loaded from it.
 """
 
 import contextlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 from recell.formats.errors import ContentMissingError
 from recell.notebook.cell_sequence import CellSequence
 from recell.notebook.cell_source import CellSource
+from recell.notebook.records import CellRecord
 from recell.notebook.state import Origin, State
 
 
@@ -23,7 +24,21 @@ def predict_state(
         for source in (item for item in sources if not item.is_empty):
             if is_finished() or not (record := sequence.index.find_latest_record(source.digest, state)):
                 break
-            if record.settings or record.library_changes or any(item.environment for item in record.imports):
-                break  # A module may keep what it reads at import, so its import has to follow these changes.
+            if can_affect_imports(record):
+                break
             state = state.apply_record(record, Origin(state.cell_count + 1, source.text, state))
     return state
+
+
+def can_affect_imports(record: CellRecord) -> bool:
+    """A module may keep what it reads at import, so its import has to follow such a cell."""
+    return bool(record.settings or record.library_changes or any(item.environment for item in record.imports))
+
+
+def select_until_first_library(state: State, sources: Sequence[CellSource]) -> Sequence[CellSource]:
+    """Return `sources` up to the first that names a variable of `state` which needs a module."""
+    for count, source in enumerate(sources, 1):
+        variables = map(state.get_variable, state.find_global_closure(source.predict_names()[0]))
+        if any(variable and variable.modules for variable in variables):
+            return sources[:count]
+    return sources

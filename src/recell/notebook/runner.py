@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import functools
 import itertools
 import os
 import re
@@ -29,7 +30,7 @@ from recell.notebook.date_readings import follow_notebook
 from recell.notebook.dependencies import join_phrases
 from recell.notebook.document import INJECTED_TAG, Document, has_tag
 from recell.notebook.pipeline import CellPipeline, report_execution, report_restoration
-from recell.notebook.prediction import predict_state
+from recell.notebook.prediction import can_affect_imports, predict_state, select_until_first_library
 from recell.notebook.preloading.libraries import PreloadedLibraries, list_preloadable_modules
 from recell.notebook.progress import ProgressPoller
 from recell.notebook.records import EXCEPTION_REASON, CellRecord, Message, get_owner_module
@@ -59,6 +60,9 @@ if TYPE_CHECKING:
 # How often the run may roll back to one cell because a value is lost or cannot be replayed.
 MAX_RESTARTS = 3
 MAX_PREFETCHED_CELL_COUNT = 32
+# In seconds. An import cannot be interrupted, so one that is not needed next would delay a shorter check.
+LATER_IMPORT_DELAY = 1.0
+_POLL_INTERVAL = 0.002
 
 
 class NotebookRunner:
@@ -267,9 +271,26 @@ class NotebookRunner:
         remaining = self._sources[len(self._sequence.steps) :]
         if sources := list(itertools.dropwhile(lambda item: item.digest not in self._new_codes, remaining)):
             state = predict_state(self._sequence, remaining[: -len(sources)], is_finished)
-            recorder = self._recorder
+            recorder, first_sources = self._recorder, select_until_first_library(state, sources)
             with self._shell.capture_streams():
-                recorder.import_libraries(sources, state, is_finished)
+                recorder.import_libraries(first_sources, state, is_finished)
+                deadline = time.monotonic() + LATER_IMPORT_DELAY
+                while recorder.interpreter.imports.has_pending_modules() and not is_finished():
+                    if time.monotonic() > deadline:
+                        recorder.import_libraries(sources, state, is_finished)
+                        return
+                    time.sleep(_POLL_INTERVAL)
+
+    def _import_for_next_cell(self, cell: "RunningCell", record: CellRecord) -> None:
+        """While the new `cell` is saved, import for the next one if that uses a variable of its `record`."""
+        from recell.notebook.libraries.early_imports import EarlyImports
+
+        sources = [item for item in self._sequence.later_sources if not item.is_empty][:1]
+        is_used = any(not item.predict_reads().isdisjoint(record.list_written_names()) for item in sources)
+        if is_used and cell.source.digest in self._new_codes and not can_affect_imports(record):
+            imports = EarlyImports(self._recorder.interpreter, self._sequence.state, sources)
+            with self._shell.capture_streams():
+                imports.import_between_cells(lambda: False)
 
     def _prepare_execution(self) -> None:
         """Start the requests that the next cell will wait for. The first to execute adds later cells' too."""
@@ -317,13 +338,14 @@ class NotebookRunner:
                 self._handle_failure(cell, error, report)
                 return
             self._sequence.later_sources = self._sources[report.index : self._last_index]
+            self._sequence.index.on_save = functools.partial(self._import_for_next_cell, cell, capture.record)
             try:
                 step = self._pipeline.save_cell(cell.index, cell.source.text, capture, cell)
             except ContentMissingError as missing_error:
                 self._handle_failure(cell, missing_error, report)
                 return
             finally:
-                self._sequence.later_sources = ()
+                self._sequence.later_sources, self._sequence.index.on_save = (), lambda: None
         if step.messages != messages:  # Another run saved the cell first.
             self._emit(events.OutputsRecorded(report.index, step.messages, are_new=True))
         report.status = "executed"

@@ -3,6 +3,7 @@
 import _thread
 import contextlib
 import gc
+import os
 import sys
 import threading
 import warnings
@@ -111,6 +112,7 @@ def _read_interpreter_settings() -> list[object]:
         sys.gettrace(),
         sys.getprofile(),
         gc.isenabled(),
+        sys.platform == "linux" and os.sched_getaffinity(0),
         _thread._count() and _count_threads(),
     ]
 

@@ -24,6 +24,7 @@ class RandomUseDetector:
         self._detectors = [take_entropy_use, _GlobalGenerator(random, int.from_bytes).detect_use]
         call_after_import("numpy.random", self._observe_numpy)
         call_after_import("numba", lambda _: self._detectors.append(_NumbaGenerators().detect_use))
+        call_after_import("dask.array.random", lambda _: self._detectors.append(_discard_dask_generators))
 
     def detect_use(self) -> bool:
         """Return whether unseeded numbers were drawn since the last call, and undo any seeding."""
@@ -36,6 +37,12 @@ class RandomUseDetector:
         self._detectors.append(
             _GlobalGenerator(module, lambda data: list(memoryview(data).cast("I"))).detect_use
         )
+
+
+def _discard_dask_generators() -> bool:
+    """Dask creates its global generators again from entropy, whose use is detected."""
+    sys.modules["dask.array.random"]._cached_states.clear()
+    return False
 
 
 class _GlobalGenerator:

@@ -22,9 +22,9 @@ from recell.tracing.hooks.patching import wrap_function
 from recell.tracing.scope import mark_volatile
 
 _STANDARD_INPUT_FILES = frozenset({0, "/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"})
-_IN_ACCESS = 0x1
-_UNWATCHED_PIPE = (
-    "may have read standard input, a pipe that cannot be watched at the limits of fs.inotify; "
+_IN_ACCESS, _IN_OPEN = 0x1, 0x20
+_UNWATCHED_INPUT = (
+    "may have read standard input, a {} that cannot be watched at the limits of fs.inotify; "
     "run it with `< /dev/null`"
 )
 
@@ -35,18 +35,21 @@ class StandardInputWatch:
     def __init__(self) -> None:
         self._offset: int | None = None
         self._inotify_descriptor: int | None = None
-        self._is_unwatched_pipe, self._pending_size = False, None
+        self._is_unwatched, self._pending_size = False, None
         self._buffer_position = _get_buffer_position()
         mode = os.fstat(0).st_mode
-        if stat.S_ISREG(mode):
+        if is_file := stat.S_ISREG(mode):
             self._offset = os.lseek(0, 0, os.SEEK_CUR)
-        elif stat.S_ISFIFO(mode):
+        if is_file or stat.S_ISFIFO(mode):
+            # Opening /dev/stdin gives a file another offset, and mapping it is no access.
+            events = _IN_ACCESS | _IN_OPEN if is_file else _IN_ACCESS
             try:
                 descriptor = check_result(libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC))
-                check_result(libc.inotify_add_watch(descriptor, b"/proc/self/fd/0", _IN_ACCESS))
+                check_result(libc.inotify_add_watch(descriptor, b"/proc/self/fd/0", events))
                 self._inotify_descriptor = descriptor
             except (AttributeError, OSError):  # No inotify, or no instance or watch is left.
-                self._is_unwatched_pipe, self._pending_size = True, _measure_closed_pipe()
+                self._is_unwatched = True
+                self._pending_size = None if is_file else _measure_closed_pipe()
 
     def record_reads(self) -> None:
         """Make the work in progress volatile if bytes were consumed since the previous call."""
@@ -57,13 +60,16 @@ class StandardInputWatch:
             if self._inotify_descriptor is not None:
                 os.read(self._inotify_descriptor, 4096)  # Equal events are merged, so one read drains them.
                 _record_access()
-            elif self._is_unwatched_pipe:
+            elif self._is_unwatched and self._offset is not None:
+                mark_volatile(_UNWATCHED_INPUT.format("file"))
+            elif self._is_unwatched:
                 earlier_size, self._pending_size = self._pending_size, _measure_closed_pipe()
                 if earlier_size is None:
-                    mark_volatile(_UNWATCHED_PIPE)
+                    mark_volatile(_UNWATCHED_INPUT.format("pipe"))
                 elif earlier_size != self._pending_size:
                     _record_access()
-            elif self._offset is not None and (offset := os.lseek(0, 0, os.SEEK_CUR)) != self._offset:
+        with contextlib.suppress(OSError):
+            if self._offset is not None and (offset := os.lseek(0, 0, os.SEEK_CUR)) != self._offset:
                 self._offset = offset
                 _record_access()
 

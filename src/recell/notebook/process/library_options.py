@@ -64,6 +64,8 @@ class LibraryOptions:
         self._applied: dict[str, dict[str, bytes]] = {}
         # By package and key, the mutable value that a cell or a replay assigned last.
         self._assigned_values: dict[tuple[str, str], object] = {}
+        # By package and key, the digest of each value that cannot be saved.
+        self._unsaved_digests: dict[tuple[str, str], bytes] = {}
         monitor.install_option_hooks()
         for function_name in ("geterr", "seterr"):
             wrap_function("numpy", function_name, _read_error_modes)
@@ -150,14 +152,17 @@ class LibraryOptions:
             monitor.read_options.update((package, key) for key in changed_keys - assigned_keys)
             settings = {}
             for key in changed_keys | (assigned_keys & options.keys()):
+                self._unsaved_digests.pop((package, key), None)
                 try:
-                    option = subtract_options({key: options[key]}, defaults)
+                    is_mutated = key in mutated_keys  # An unsaved value is its own default.
+                    option = subtract_options({key: options[key]}, {} if is_mutated else defaults)
                     self._check_secrets(package, option, source)
                     packed = pack_values(option, self._namespace)
                     self._register_modules(package, option)
                 except SerializationError as error:
                     report_unsaved(f"set a library option that cannot be saved ({error})")
                     packed, self._defaults[package][key] = b"", options[key]
+                    self._unsaved_digests[package, key] = self._hash_option(options[key])
                 settings[f"{store.get_group(key)}/{key}"] = packed
                 if store.get_group(key) == NUMPY_ERROR_OPTIONS:
                     settings[f"{_NUMPY_HANDLING_OPTIONS}/{key}"] = b"" if options[key] == "ignore" else packed
@@ -178,13 +183,22 @@ class LibraryOptions:
     def _find_mutated_keys(self, package: str) -> set[str]:
         """Return the options whose values hold a changed instance. A snapshot copies only containers."""
         applied = self._list_applied_values(package)
-        options = OPTION_STORES[package].read_live_options() if applied else {}
+        digests = {key: digest for (owner, key), digest in self._unsaved_digests.items() if owner == package}
+        options = OPTION_STORES[package].read_live_options() if applied or digests else {}
         return {
             key
             for key in applied.keys() & options.keys()
             if not {dict, list, set}.issuperset(map(type, _find_mutable_objects(options[key]).values()))
             and self._pack_content(key, options[key]) != applied[key]
+        } | {
+            key for key in digests.keys() & options.keys() if self._hash_option(options[key]) != digests[key]
         }
+
+    def _hash_option(self, value: object) -> bytes:
+        """Return b"" for a `value` that cannot change, or has no content to compare, as a thread pool."""
+        if type(value) in ATOM_TYPES:
+            return b""
+        return describe_value(value, self._namespace).variable.get_content_digest() or b""
 
     def _record_assignments(self, package: str, keys: Iterable[str]) -> None:
         options = OPTION_STORES[package].read_live_options()

@@ -1,6 +1,7 @@
 """Compares a saved execution with a fresh one, in items that are as small as their records allow."""
 
 import collections
+import datetime
 import itertools
 import re
 from collections.abc import Iterator, Mapping, Sequence
@@ -23,7 +24,8 @@ _INCIDENTAL_TEXT = re.compile(r"(?<=at )0x[0-9a-f]{6,}|[0-9a-f]{8}(?:-[0-9a-f]{4
 _MAGIC_TIMING = re.compile(r"CPU times: |Wall time: |.* per loop \(mean ")
 _WORD = re.compile(r"[-+]?\w+(?:[-+.:/]\w+)*")
 # Libraries such as logging read the true clock, so the dates and times that they print can repeat.
-_DATE_OR_TIME = re.compile(r"\d[-:/]\d")
+_TIME = re.compile(r"\d:\d")
+_DATE = re.compile(r"\d[-/]\d")
 
 
 class _Output(NamedTuple):
@@ -99,9 +101,18 @@ def _compare_words(name: str, saved_lines: list[str], fresh_lines: list[str]) ->
     new_counts = fresh_counts - saved_counts
     for old, new in zip(saved_lines, fresh_lines, strict=False):
         for word in _WORD.findall(new):
-            if (count := new_counts.pop(word, 0)) and not _DATE_OR_TIME.search(word):
+            if (count := new_counts.pop(word, 0)) and not _may_be_present_time(word):
                 previews = _format_preview("output", old), _format_preview("output", new)
                 yield Difference("output", name, *previews, _hash_text(f"{count} {word}"))
+
+
+def _may_be_present_time(word: str) -> bool:
+    """Return whether `word` is a time of day, or today's date in any time zone and order of fields."""
+    if not _DATE.search(word):
+        return bool(_TIME.search(word))
+    numbers = set(map(int, re.findall(r"(?<!\d)\d{1,4}(?!\d)", word)))
+    dates = (datetime.date.today() + datetime.timedelta(days) for days in (-1, 0, 1))
+    return any(date.day in numbers and {date.year, date.year % 100} & numbers for date in dates)
 
 
 def _split_outputs(messages: Sequence[Message]) -> Iterator[_Output]:

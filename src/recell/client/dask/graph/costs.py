@@ -221,6 +221,7 @@ def iterate_function_names(values: Iterable[Any]) -> Iterator[tuple[str, str]]:
         if type(value) is functools.partial or (package in ("toolz", "cytoolz") and type_name == "curry"):
             for argument in (value.func, *value.args, *value.keywords.values()):
                 yield from iterate_function_names(argument if type(argument) is tuple else [argument])
+                yield from _iterate_held_user_functions(argument)
         elif package in ("toolz", "cytoolz") and type_name == "Compose":
             yield from iterate_function_names([value.first, *value.funcs])
         elif (package, type_name) == ("dask", "methodcaller"):
@@ -237,6 +238,17 @@ def iterate_function_names(values: Iterable[Any]) -> Iterator[tuple[str, str]]:
             yield get_defining_package(value), value.__name__
         else:
             yield "", getattr(value, "__name__", type_name)
+
+
+def _iterate_held_user_functions(holder: object) -> Iterator[tuple[str, str]]:
+    """Yield the user's functions in the attributes of `holder`, which a library may call, as flox does."""
+    if callable(holder) or isinstance(holder, types.ModuleType):
+        return
+    for value in list(getattr(holder, "__dict__", {}).values()):
+        for item in value if type(value) is tuple else [value]:
+            function = item.func if type(item) is functools.partial else item
+            if type(function) is types.FunctionType and is_user_module(function.__module__):
+                yield get_defining_package(function), function.__name__
 
 
 def estimate_profile(constants: Sequence[Any]) -> Profile:

@@ -5,10 +5,10 @@ Symptom: `recell run analysis.ipynb < february.csv` prints the results of `janua
 Trigger: standard input is a regular file, and the reader leaves the offset of descriptor 0 as it was: it opens
 `/dev/stdin` outside Python, as `tail /dev/stdin` and polars do. --control pipes the same input.
 
-Cause (read from the code): notebook/ipython/standard_input.py detects a redirected file by a moved offset, and
-`/dev/stdin` by Python's audit event. Opening `/dev/stdin` makes a new file description, and the supervisor
-ignores paths in /dev.
+Cause: a redirected file was detected by a moved offset, but opening `/dev/stdin` makes a new file description.
 """
+
+# requires: polars
 
 from tests.support.scenarios.script import IS_CONTROL
 from tests.support.scenarios.workspace import Workspace, run_in

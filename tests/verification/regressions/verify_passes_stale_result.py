@@ -9,12 +9,12 @@ The staleness comes from a file in RECELL_IGNORE_PATHS, which stands for any cha
               Fix: execute a subprocess's tasks uncached in a sandbox, or list them as not compared.
 --date        The stale value is a date, on a line that also has a timing: "peak on 1998-07-14, took 0.01 s".
               Promise: docs/verify.md, "a printed timing excuses neither a variable nor another word of
-              its line". Cause (read from the code): `_compare_words` (notebook/verification/comparison.py) skips
-              each word that matches `_DATE_OR_TIME`, which "1981-2010" and "3/10" do too.
-              Fix: skip only a date or time that is within the run's own period.
+              its line". Cause: each word that looked like any date or time was skipped.
 
 --control submits the task from the cell, or prints the timing on its own line.
 """
+
+# cases: --date
 
 from tests.support.scenarios.script import IS_CONTROL, select_case
 from tests.support.scenarios.workspace import Workspace, run_in

@@ -3,8 +3,7 @@
 Trigger: one call seeds Dask's global generator. A later call of the same function, on the same worker, draws from
     it without a seed, and gets the numbers of that seed. With --affinity, the first call pins itself to one CPU, and
     the later one sees one CPU. Both results are saved.
-Cause (read from the code): `RandomUseDetector` (execution/child/random_use.py) reseeds `random`, numpy and numba but
-    not Dask's cached RandomState, which `ProcessState.has_changed` does not see either. Nothing reads the affinity.
+Cause: Dask's cached RandomState was neither reseeded nor compared, and nothing read the affinity.
 Control: the first call changes nothing.
 """
 

@@ -2,9 +2,7 @@
 
 Trigger: the `finalize` function of a custom aggregation draws unseeded numbers, and the reduction is computed four
     times. Dask gives four samples, and recell the same one four times.
-Cause (read from the code): `iterate_function_names` (client/dask/graph/costs.py) looks only at callables, and inside
-    partials and tuples. The Aggregation object is not callable, so flox's `_aggregate` step is classified INEXACT
-    although it calls user code, and `sample_counts` ignores it.
+Cause: only callables were searched for user code, and the Aggregation object is not callable.
 Control: the same function is applied with `map_blocks`.
 """
 

@@ -3,8 +3,7 @@
 Symptom: cell 2 puts an array into `dask.config`, cell 3 assigns an element of it, and cell 4 prints it. After the element is edited
   from 2 to 3, the run prints 2. After cell 4 is edited too, it prints 1, which no version of the notebook gives. Both exit with 0.
 Trigger: the option's value is mutable, and is no dictionary, list or set.
-Cause (from journal/design-review.md; the control confirms the trigger): the snapshot of options copies only dictionaries, lists and
-  sets, so cell 3 is saved as changing nothing.
+Cause: only the options that can be saved were compared by content.
 --control sets the option again instead.
 """
 

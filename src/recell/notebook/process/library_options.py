@@ -198,7 +198,8 @@ class LibraryOptions:
         """Return b"" for a `value` that cannot change, or has no content to compare, as a thread pool."""
         if type(value) in ATOM_TYPES:
             return b""
-        return describe_value(value, self._namespace).variable.get_content_digest() or b""
+        variable = describe_value(value, self._namespace).variable
+        return b"" if variable.error else variable.digest
 
     def _record_assignments(self, package: str, keys: Iterable[str]) -> None:
         options = OPTION_STORES[package].read_live_options()

@@ -1,0 +1,76 @@
+# Fewer leases for an edit, and fewer messages for a lease
+
+## Problem
+
+In [the institute's day](institute-day.md), a lease had 2 to 5 tasks. The journal counted five messages for it. The counters said otherwise:
+on 400 real workers, 266,000 tasks had 42,000 leases, 39,000 wake-ups, 76,000 pulls, 42,000 reports, and 38,600 offers of an extra slot, of which
+1,600 were taken up. With the answers, that is about eight messages per lease.
+
+The queue's own code is not the limit. Alone, with 1,000 workers, a task of a proxied map costs it about 15 µs, and an idle tick 0.3 ms.
+
+There were two causes:
+
+- **Scattered inputs.** A first map was leased in arrival order, so consecutive calls ran on different workers. The median edit selects 920 consecutive
+  results, and so needed a lease for nearly every worker.
+- **Pointless offers.** A proxy's wake-up also asks for an extra slot. An idle worker pulled, became busy with that lease, and then offered its extra slot
+  to the queue that had just said that it had nothing more.
+
+## Placement
+
+| Option | Verdict |
+| --- | --- |
+| Give each run of calls an affinity | Not built. It makes reservations, so leases of a no-op map would shrink from hundreds of tasks to a few, and a small map of long tasks would wait for its few holders. |
+| Send the first map to a proxy | Not built. Its tasks are long, and only the primaries share slots fairly. |
+| Move all inputs at the first edit | Not built. It would transfer the whole 20 GB. |
+| **Change only the order in which a queue leases calls** | Built: `call_order.py`. Every worker has a fraction, and takes the nearest queued calls. It touches no wake-up, share or reservation. |
+
+A model of the order alone, with 40,000 calls, workers whose speeds differ by 2×, and the day's edits, gave these holders per edit (mean; median). It
+treats each 1,024 calls per queue as a range of their own, whereas the built rule spans all unfinished batches.
+
+| Order | 400 workers, leases of 1 | Of up to 8 | 1,000 workers, leases of 1 | Of up to 8 |
+| --- | --- | --- | --- | --- |
+| Arrival | 289; 397 | 192; 135 | 622; 837 | 405; 181 |
+| The next calls after the fraction | 152; 86 | 134; 62 | 289; 133 | 312; 152 |
+| The nearest calls | 140; 77 | 127; 55 | 272; 121 | 304; 147 |
+
+The first tasks start before the client has submitted the whole map, and the last ones are shared by all workers, so some inputs still lie alone. A proxy
+gives such a stray call to the holder of its neighbours, which downloads the input once. The rule needs a holder with 16 calls beside one with at most 3,
+so it moves nothing among inputs that are evenly scattered.
+
+**The cost.** While a large map with large results runs, its results no longer arrive in order, so a loop over them in order advances late. A map whose first
+results are small returns to arrival order. A holder that is paused, or has a GPU and long tasks, delays its calls by 0.5 s instead of 0.15 s.
+
+## Measurements
+
+`routed_edits --workers 160 --holders 160 --hosts 8 --members 300 --users 6 --edits 24 --rate 1 --load 0` on 8 store nodes, with inputs of 140 KB instead
+of 500 KB, and a first map whose tasks take 0.2 s. Each pair ran side by side for two rounds, on a shared machine at a load of 40 to 60 on 32 cores.
+**The counts are firmer than the times.** All figures but the wait are per task.
+
+| Version | Leases | Pulls and offers | All requests to stores | Store CPU, ms | Median wait, s |
+| --- | --- | --- | --- | --- | --- |
+| 1b339b03 | 0.094, 0.109 | 0.38, 0.44 | 1.03, 1.47 | 0.72, 0.99 | 0.8, 2.0 |
+| Order, stray calls, 0.5 s for the holder, no pointless offer (65e7b78d) | 0.040, 0.044 | 0.11, 0.18 | 0.63, 0.88 | 0.60, 0.77 | 0.7, 1.2 |
+| The same, in the second pair | 0.052, 0.041 | 0.17, 0.14 | 0.96, 0.66 | 0.92, 0.70 | 2.0, 1.3 |
+| Released calls keep their position; fewer requests for extra slots (1061f516) | 0.031, 0.025 | 0.09, 0.08 | 0.68, 0.53 | 0.76, 0.68 | 1.4, 1.0 |
+
+Without the changes to offers, and with inputs of 500 KB that saturated the simulated workers' hosts, placement and the holder's 0.5 s took leases from
+0.118 and 0.127 to 0.073 and 0.072. Store CPU did not fall in that run (1.07 and 1.14 ms; 1.14 and 1.21), and the median wait rose from 4.5 and 5.1 s
+to 6.1 and 7.1 s, while the machine's load rose from 39 to 59. In the simulation, the rule for offers alone takes an idle holder from two requests to one.
+
+## Wrong guesses
+
+- **Released calls are rare.** A worker returns a prefetched lease when the running one is late, and with durations that vary by half it returned about a
+  quarter of the first map. The first version searched only the eight oldest batches, so those calls ran last, on any worker. A backlog now has a sorted
+  index of positions.
+- **Every holder can have 0.5 s.** A map whose holders all run long tasks of the same user then took 1.3 s in the simulation, against a limit of 1 s. A holder
+  whose offer excludes the map keeps the former 0.15 s.
+- **Coalescing writes.** The socket's `write` had 13% of a real store node's samples, and uvloop writes each message at once. But in `routed_edits`, only
+  about 4% of the messages that store nodes sent followed another on the same connection within one iteration of the event loop. Not built.
+
+## Not built
+
+| Option | Why not |
+| --- | --- |
+| A lease sent with the wake-up | It would save two of five messages, of what is now a third as many leases. A worker would need a local queue, outside the fair shares. |
+| More than 16 unanswered wake-ups of holders | A proxy's part of a map now has far fewer holders, and one machine cannot show what a round trip costs. |
+| No announcement of a stolen input | Announcements were 19,000 of 422,000 requests on real machines. A copy that no queue knows cannot replace a lost holder. |

@@ -57,6 +57,25 @@ Without the changes to offers, and with inputs of 500 KB that saturated the simu
 0.118 and 0.127 to 0.073 and 0.072. Store CPU did not fall in that run (1.07 and 1.14 ms; 1.14 and 1.21), and the median wait rose from 4.5 and 5.1 s
 to 6.1 and 7.1 s, while the machine's load rose from 39 to 59. In the simulation, the rule for offers alone takes an idle holder from two requests to one.
 
+## Reductions and tiles
+
+Real workers' spans of that day showed two more kinds of lease.
+
+**The second map,** which sums 40 small results, had 2,505 leases for 6,292 tasks of 7 ms, because a short backlog is spread in leases of 0.02 s. One proxy
+grants them all in series, so its calls without a holder now get leases of 0.1 s. That is five times fewer by arithmetic, and adds up to 0.08 s to a small
+map on an idle cluster. It was not timed.
+
+**An xarray edit** has one task for each tile of up to 32 MiB, and had 6,010 leases. Maps with over 16 MiB per call had no proxy, because their leases could
+not grow. But a proxy also shares the commits. These are maps of 80 to 120 calls with about one per holder, on 8 store nodes and 96 workers, side by side
+for three rounds at a load of 90:
+
+| Per task | Requests to stores | Replica writes | fsyncs | Store CPU, ms | Median wait, s |
+| --- | --- | --- | --- | --- | --- |
+| At the primaries | 12.3, 8.4, 9.5 | 2.3, 2.2, 2.3 | 3.0, 2.8, 3.1 | 8.8, 8.0, 9.0 | 1.21, 0.67, 0.89 |
+| Through a proxy | 4.4, 4.2, 4.8 | 0.8, 0.8, 0.9 | 1.0, 0.9, 1.0 | 3.3, 3.4, 4.4 | 0.74, 0.43, 0.74 |
+
+The limit is now 64 MiB, and each 16,384 large inputs go to another proxy. That run had one input of 140 KB per call, so the gain for real tiles is extrapolated.
+
 ## Wrong guesses
 
 - **Released calls are rare.** A worker returns a prefetched lease when the running one is late, and with durations that vary by half it returned about a

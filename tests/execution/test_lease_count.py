@@ -11,6 +11,7 @@ from recell.execution.messages import Call
 from recell.execution.protocol import MIN_CACHED_SIZE, TaskResult
 from recell.execution.queue.dispatcher import MIN_REORDERING_WORKER_COUNT
 from recell.execution.queue.locality import CALLS_PER_STRAY_CALL, MAX_STRAY_INPUT_SIZE
+from recell.execution.submission import estimate_call_weight, needs_proxy
 from recell.formats.content import make_stored_content
 from recell.formats.entry import Entry
 from tests.execution.test_simulated_fair_shares import SharedWorkload
@@ -139,3 +140,20 @@ def test_holder_receives_a_bounded_number_of_stray_calls():
 
 def test_no_call_moves_between_holders_of_scattered_inputs():
     assert count_calls_by_holder([range(index, 60, 30) for index in range(30)]) == dict.fromkeys(range(30), 2)
+
+
+def test_proxy_does_not_spread_short_tasks_over_all_workers():
+    driver = QueueDriver()
+    for node_id in NODE_IDS:
+        driver.queue.add_worker(node_id, protocol.WorkerInfo(node_id, 1, {}))
+    driver.submit_calls("alice", range(len(NODE_IDS)), is_proxied=True)
+    driver.queue.finish_lookup(driver.queue.take_outbox().proxied_lookup, [[]] * len(NODE_IDS))
+    assert len(driver.pull_tasks(NODE_IDS[0], size=16)) == 16
+
+
+def test_many_calls_over_tiles_of_blocks_go_to_several_proxies():
+    blocks = [make_stored_content(index.to_bytes(32), 2**19) for index in range(64 * 64)]
+    calls = [Call(b"", blocks[start : start + 64]) for start in range(0, len(blocks), 64)]
+    assert needs_proxy(calls, node_count=16)
+    assert not needs_proxy(calls[:32], node_count=16)
+    assert estimate_call_weight(calls) == 8

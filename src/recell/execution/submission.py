@@ -15,7 +15,7 @@ from recell.execution.protocol import (
     GroupId,
 )
 from recell.formats.arguments import Composite, list_stored_contents
-from recell.formats.content import get_size
+from recell.formats.content import Content, get_size
 from recell.formats.digest import hash_parts
 from recell.formats.errors import RecellError
 from recell.rpc.connection import Connection
@@ -44,8 +44,10 @@ MIN_PROXIED_CALLS_PER_NODE = 4
 CALLS_PER_PROXY = 2048
 # Proxied tasks are short, so a second wave would add the latency of a commit.
 PROXIED_WINDOW_SIZE_PER_NODE = 4096
-# With larger inputs, even a proxy's leases would hold few tasks.
-MAX_PROXIED_INPUT_SIZE = MAX_LEASE_INPUT_SIZE // 4
+# A task with larger inputs is too long for a proxy. With less, even leases of one task gain by its commits.
+MAX_PROXIED_INPUT_SIZE = MAX_LEASE_INPUT_SIZE
+# Finding the holders of this many large inputs costs a proxy as much as a call with one.
+LARGE_INPUTS_PER_CALL = 8
 _SAMPLE_COUNT = 8
 
 
@@ -56,22 +58,31 @@ def compute_round_size(node_count: int) -> int:
 
 def needs_proxy(calls: Sequence[Call], node_count: int) -> bool:
     """Return whether a sample shows that `calls` would be divided among holders, or request many blobs."""
-    sample, weight = _select_sample(calls), estimate_call_weight(calls)
+    sample = _select_sample(calls)
+    weight = _weigh_small_inputs(sample)
     if node_count < MIN_PROXIED_NODE_COUNT or len(calls) * weight < node_count * MIN_PROXIED_CALLS_PER_NODE:
         return False
     input_sets = set()
     for call in sample:
-        contents = [
-            item for item in list_stored_contents(call.arguments) if get_size(item) >= MIN_CACHED_SIZE
-        ]
+        contents = _list_large_inputs(call)
         if not call.affinity and 0 < sum(map(get_size, contents)) <= MAX_PROXIED_INPUT_SIZE:
             input_sets.add(frozenset(contents))
     return weight > 1 or 2 * len(input_sets) >= len(sample)
 
 
 def estimate_call_weight(calls: Sequence[Call]) -> int:
-    """Return a proxy's work for one of `calls`, in which two small inputs equal a call without any."""
+    """Return a proxy's work for one of `calls`, as a multiple of that for a call with one input."""
     sample = _select_sample(calls)
+    large_count = sum(len(_list_large_inputs(call)) for call in sample)
+    return max(_weigh_small_inputs(sample), large_count // (LARGE_INPUTS_PER_CALL * len(sample)))
+
+
+def _list_large_inputs(call: Call) -> list[Content]:
+    return [item for item in list_stored_contents(call.arguments) if get_size(item) >= MIN_CACHED_SIZE]
+
+
+def _weigh_small_inputs(sample: Sequence[Call]) -> int:
+    """Two small inputs equal a call without any."""
     return max(len(list_small_inputs(sample)) // (2 * len(sample)), 1)
 
 

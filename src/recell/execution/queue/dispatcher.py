@@ -334,6 +334,8 @@ class Dispatcher:
         share_duration = math.ceil(share_count) * task_cost
         limit = MAX_PROXIED_LEASE_DURATION if is_local and lane.is_proxied else LEASE_DURATION
         duration = min(max(share_duration, MIN_LEASE_DURATION), limit)
+        if lane.is_proxied and backlog.holder is None:  # One node grants all these leases, in series.
+            duration = LEASE_DURATION
         if self._table.queued_count - lane.queued_count < slot_count:
             balanced_count = lane.queued_count - IMBALANCE_DEVIATION_COUNT * math.sqrt(lane.submitted_count)
             long_duration = balanced_count / slot_count * task_cost / LONG_LEASE_COUNT

@@ -30,7 +30,12 @@ from recell.fingerprint.registry import (
     reduce_immutable,
     register_reducer,
 )
-from recell.fingerprint.source_code import normalize_layout, remove_docstring
+from recell.fingerprint.source_code import (
+    is_script_path,
+    loaded_script_paths,
+    normalize_layout,
+    remove_docstring,
+)
 from recell.formats.digest import Digest, hash_parts
 from recell.formats.errors import SerializationError
 
@@ -67,6 +72,8 @@ class _Sidecar(msgspec.Struct, array_like=True):
     code_objects: dict[Digest, bytes]
     sources: dict[str, str]
     submodules: list[str]
+    # Those of `sources` that were a script, whose code is normalized differently.
+    script_paths: list[str] = []
 
 
 class BareCode(msgspec.Struct):
@@ -129,7 +136,8 @@ def encode_sidecar(findings: Findings, submodules: list[str]) -> bytes:
     code_objects = {hash_parts(encode_code(code)): _dump_original(code) for code in findings.code_objects}
     file_names = sorted({code.co_filename for code in findings.code_objects})
     sources = {name: "".join(linecache.getlines(name)) for name in file_names if not is_library_path(name)}
-    return msgspec.msgpack.encode(_Sidecar(PYTHON_VERSION, code_objects, sources, submodules))
+    scripts = list(filter(is_script_path, sources))
+    return msgspec.msgpack.encode(_Sidecar(PYTHON_VERSION, code_objects, sources, submodules, scripts))
 
 
 def read_sidecar_sources(data: bytes) -> dict[str, str]:
@@ -153,6 +161,8 @@ def load_sidecar(data: bytes) -> dict[Digest, types.CodeType]:
                 importlib.import_module(name)
     if sidecar.python_version != PYTHON_VERSION:
         return {}
+    loaded_script_paths.difference_update(sidecar.sources)
+    loaded_script_paths.update(sidecar.script_paths)
     for name, source in sidecar.sources.items():
         if source:
             linecache.cache[name] = (len(source), None, source.splitlines(keepends=True), name)

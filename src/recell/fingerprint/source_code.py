@@ -23,6 +23,8 @@ from recell.fingerprint.code_analysis import iterate_code
 Definition: TypeAlias = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
 _Statements: TypeAlias = tuple[ast.stmt, ...]
 _SCRIPT_PATH = getattr(sys.modules.get("__main__"), "__file__", None)
+# The scripts of other processes, whose code this one has loaded.
+loaded_script_paths: set[str] = set()
 
 
 def normalize_layout(code: types.CodeType) -> types.CodeType:
@@ -61,8 +63,12 @@ def remove_docstring(code: types.CodeType) -> types.CodeType | None:
     return _pair_code(statements, _get_flags(code), _is_in_script(code), keeps_docstrings=False).get(code)
 
 
+def is_script_path(path: str) -> bool:
+    return path == _SCRIPT_PATH or path in loaded_script_paths
+
+
 def _is_in_script(code: types.CodeType) -> bool:
-    return code.co_filename == _SCRIPT_PATH and code.co_name != "<module>"
+    return is_script_path(code.co_filename) and code.co_name != "<module>"
 
 
 def _has_docstring(node: ast.AST | None) -> TypeGuard[ast.FunctionDef]:

@@ -58,7 +58,7 @@ class Access(NamedTuple):
 
 # The version of each file after the import.
 import_files: dict[Access, object] = {}
-# For the accesses to relative paths, the packages whose imports led to them.
+# For the accesses that a new fork server might not repeat either, the packages whose imports led to them.
 _importers: dict[Access, set[str]] = {}
 _pending_accesses: set[Access] = set()
 _written_paths: set[str] = set()
@@ -134,7 +134,7 @@ def list_reconfigured_packages() -> set[str]:
 
 
 def list_directory_dependents() -> set[str]:
-    """Return the packages whose import would find something else in the present working directory."""
+    """Return the packages whose import would find something else in the working directory or a listed one."""
     accesses = filter(_has_changed, _importers.keys() & import_files.keys())
     return set[str]().union(*(_importers[access] for access in accesses))
 
@@ -172,7 +172,8 @@ def _record_access(path: Any, kind: NoteKind, is_write: bool = False) -> None:
     if (access := Access(packages[0], path, kind)) not in _pending_accesses:
         _pending_accesses.add(access)
         version = import_files.setdefault(access, _read_version(path, kind))
-        if is_relative:
+        # A directory such as /tmp may change between any import and the next task.
+        if is_relative or (kind == NoteKind.GLOB and not is_user_file):
             _importers.setdefault(access, set()).update(set(packages) - sys.stdlib_module_names)
         elif is_user_file and kind == NoteKind.PROBE and version is None:
             _record_access(path, NoteKind.GLOB)  # It may be a directory that the library would list.

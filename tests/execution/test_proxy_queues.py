@@ -192,6 +192,21 @@ async def test_straggler_delays_the_other_results_only_by_the_minimum():
 
 
 @simulated
+async def test_commit_ends_reservations_without_a_message(monkeypatch):
+    ended_ids = []
+    monkeypatch.setattr(TaskQueue, "end_reservations", lambda queue, peer, ids: ended_ids.extend(ids))
+    workload = ProxiedWorkload()
+    async with workload.cluster:
+        workload.record_known_cost()
+        await workload.start_workers()
+        await workload.submit_tasks("alice", TASK_COUNT)
+        await wait_until(lambda: workload.sum_metric("saved_tasks_total") == TASK_COUNT)
+        await asyncio.sleep(2 * proxy.RESERVATION_CHECK_INTERVAL)
+        assert workload.sum_metric("proxy_reservation_rounds_total") > 0
+        assert (ended_ids, workload.sum_metric("tasks")) == ([], 0)
+
+
+@simulated
 async def test_claims_that_wait_for_a_commit_need_no_heartbeats(monkeypatch):
     monkeypatch.setattr(proxy, "MIN_COMMIT_DELAY", 4 * CLAIM_TIMEOUT)
     monkeypatch.setattr(proxy, "MAX_COMMIT_DELAY", 4 * CLAIM_TIMEOUT)

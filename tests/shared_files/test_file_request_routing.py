@@ -12,6 +12,7 @@ from recell.execution.files import router
 from recell.execution.files.client import ClusterFileWorkers
 from recell.execution.files.messages import ROUTE_FILE_REQUEST, FileRequest
 from recell.execution.files.placement import order_workers
+from recell.rpc.input_queue import InputQueue
 from tests.support.simulation.loop import get_time, run_simulation
 
 CLIENT = types.SimpleNamespace(identity=types.SimpleNamespace(user="user"))
@@ -35,10 +36,10 @@ class FakeWorker:
         return body
 
 
-def create_handlers(workers):
+def create_handlers(workers, worker_input=None):
     handlers = {}
     server = types.SimpleNamespace(register=lambda method, handler, **_: handlers.update({method: handler}))
-    router.FileRequestRouter(workers, Counter()).register(server)
+    router.FileRequestRouter(workers, Counter(), worker_input).register(server)
     return handlers
 
 
@@ -91,6 +92,30 @@ def test_worker_that_has_stalled_is_asked_last(event_name):
         return sorted(worker.request_count for worker in workers)
 
     assert asyncio.run(send_requests()) == [0, 2, 3]
+
+
+def test_answer_in_the_backlog_of_the_node_is_not_late(monkeypatch):
+    async def send_request():
+        async def call_worker(method, body, timeout):
+            bodies.append(body)
+            worker_input.add_step((answered := asyncio.Event()).set)
+            await answered.wait()
+            return body
+
+        workers, worker_input, bodies = list(map(FakeWorker, "abc")), InputQueue(), []
+        for worker in workers:
+            worker.call = call_worker
+        worker_input._schedule_slice = lambda: None
+        route_request = create_handlers(workers, worker_input)[ROUTE_FILE_REQUEST]
+        response = asyncio.create_task(route_request(FileRequest(b"paths", 0, 0.1), CLIENT))
+        await asyncio.sleep(2 * router.PING_TIMEOUT)
+        del worker_input._schedule_slice
+        worker_input._schedule_slice()
+        return await response, bodies
+
+    monkeypatch.setattr(router, "time", types.SimpleNamespace(monotonic=get_time))
+    response, bodies = run_simulation(send_request())
+    assert (response.body, bodies) == (b"paths", [b"paths"])
 
 
 def test_late_shard_goes_to_a_second_worker_and_stays_there(monkeypatch):

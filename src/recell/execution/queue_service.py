@@ -74,7 +74,7 @@ class QueueService:
         self._is_flush_scheduled = self._defers_updates = False
 
     def register(self, server: HandlerTable) -> None:
-        FileRequestRouter(self._queue.workers, self._queue.counters).register(server)
+        FileRequestRouter(self._queue.workers, self._queue.counters, self._worker_input).register(server)
         WorkerQueries(self._queue, self._edit_queue).register(server)
         server.register(protocol.SUBMIT, self._submit_batches)
         server.register(protocol.CANCEL, self._cancel_batches)

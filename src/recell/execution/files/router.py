@@ -26,6 +26,7 @@ from recell.formats.digest import Digest
 from recell.formats.errors import RecellError
 from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
+from recell.rpc.input_queue import InputQueue
 
 MAX_ATTEMPT_COUNT = 3
 # A worker that has not answered a ping for this many seconds is not asked, and nobody waits for it.
@@ -49,9 +50,12 @@ class _Execution:
 
 
 class FileRequestRouter:
-    """`workers` iterates over those that are registered at the moment."""
+    """`workers` iterates over those that are registered at the moment. Their answers wait in `worker_input`."""
 
-    def __init__(self, workers: Iterable[WorkerRecord], counters: Counter[str]) -> None:
+    def __init__(
+        self, workers: Iterable[WorkerRecord], counters: Counter[str], worker_input: InputQueue | None = None
+    ) -> None:
+        self._worker_input = worker_input or InputQueue()
         self._counters = counters
         self._workers = workers
         self._executions: dict[Digest, _Execution] = {}
@@ -159,7 +163,9 @@ class FileRequestRouter:
                 finished, _ = await asyncio.wait(
                     attempts, timeout=max(timeout, MIN_POLL_INTERVAL), return_when=asyncio.FIRST_COMPLETED
                 )
-                for call in finished:
+                if not finished:  # This node's own backlog must not make a worker late.
+                    await self._worker_input.wait_for_steps()
+                for call in finished or [call for call in attempts if call.done()]:
                     _, start_time = attempts.pop(call)
                     if (body := call.result()) is not None:
                         for worker, other_time in attempts.values():

@@ -50,7 +50,7 @@ class _Execution:
 
 
 class FileRequestRouter:
-    """`workers` iterates over those that are registered at the moment. Their answers wait in `worker_input`."""
+    """`workers` iterates over those that are registered now. Their answers wait in `worker_input`."""
 
     def __init__(
         self, workers: Iterable[WorkerRecord], counters: Counter[str], worker_input: InputQueue | None = None

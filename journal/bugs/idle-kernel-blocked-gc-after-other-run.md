@@ -11,7 +11,7 @@ namespace, because GC marks a pin in the namespace of its run.
 
 **Test.** `test_idle_kernel_releases_its_session_after_another_run` in `tests/gc/test_session_guards.py`.
 
-**Still open.** `test_idle_kernel_releases_its_session_after_the_notebook_is_deleted` is an expected failure.
+**The deleted notebook** is [fixed too](idle-kernel-of-deleted-notebook-blocked-gc.md).
 
 **Cost.** The pin keeps the notebook's head as well as the kernel's checkpoint.
 

@@ -138,7 +138,6 @@ def test_idle_kernel_renews_its_pin_also_after_the_notebook_is_deleted(session, 
         assert session.store.find_missing([checkpoints._commit.result()]) == []
 
 
-@pytest.mark.xfail(reason="a pin needs a run of the notebook", raises=AssertionError, strict=True)
 def test_idle_kernel_releases_its_session_after_the_notebook_is_deleted(session, tmp_path):
     notebook = kernel_checkpoints.SavedNotebook(str(tmp_path))
     with contextlib.closing(kernel_checkpoints.KernelCheckpoints(session, "pruned", notebook)) as checkpoints:
@@ -147,6 +146,8 @@ def test_idle_kernel_releases_its_session_after_the_notebook_is_deleted(session,
         session.store.run(session.catalog.prune("pruned", 0))
         checkpoints._release_session(checkpoints._commit)
         assert session.catalog.session is None
+        collect_garbage(session)
+        assert session.store.find_missing([checkpoints._commit.result()]) == []
 
 
 def test_commit_refuses_a_missing_reference_without_an_expiry(session):

@@ -155,14 +155,16 @@ class CatalogClient:
         checkpoint: Content = NO_CONTENT,
         location: str = "",
         other_checkpoints: Sequence[Content] = (),
+        namespace: str | None = None,
     ) -> Pin:
         """Pin `checkpoint` of `name` (default: its head), replacing any pin with `pin_id`.
 
-        Raises NotebookNotFoundError unless a run of `name` still has that checkpoint.
+        Raises NotebookNotFoundError unless a run of `name` still has that checkpoint, or a kernel gives its
+        `namespace`.
         """
         async with self._open_request_session() as session:
             request = messages.PinRequest(
-                session, pin_id, kind, name, checkpoint, location, tuple(other_checkpoints)
+                session, pin_id, kind, name, checkpoint, location, tuple(other_checkpoints), namespace
             )
             return await self.transport.call_any(messages.PIN, request)
 

@@ -195,6 +195,8 @@ class PinRequest(msgspec.Struct):
     checkpoint: Content
     location: str
     other_checkpoints: tuple[Content, ...] = ()
+    namespace: str | None = None
+    """That of a kernel whose open session protects `checkpoint`. Its pin then needs no run of `name`."""
 
 
 class UnpinRequest(msgspec.Struct):

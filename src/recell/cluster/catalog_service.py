@@ -270,6 +270,12 @@ class CatalogService:
                     replaced_pin.run,
                     [*request.other_checkpoints, *filter(None, [request.checkpoint])],
                 )
+            elif request.kind is PinKind.KERNEL and request.namespace is not None:
+                # As after a restore, GC may have collected the checkpoint, which must not count as damage.
+                run = Run(
+                    request.name, request.pin_id, request.checkpoint, request.namespace, is_restored=True
+                )
+                others = [*request.other_checkpoints]
             else:
                 raise NotebookNotFoundError(
                     f"Notebook {request.name!r} no longer has that checkpoint"

@@ -12,7 +12,7 @@ from concurrent.futures import CancelledError, Future
 
 from recell.client.live_references import list_live_references
 from recell.client.session import Session
-from recell.cluster.catalog_messages import NotebookNotFoundError, PinKind
+from recell.cluster.catalog_messages import PinKind
 from recell.formats.checkpoint import Checkpoint, encode_checkpoint
 from recell.formats.content import Content
 from recell.formats.entry import Entry
@@ -209,15 +209,11 @@ class KernelCheckpoints:
             session.store.loop.call_soon_threadsafe(self._restart_idle_timer, commit)
 
     def _pin_checkpoint(self, checkpoint: Content) -> None:
-        store, catalog, references = self._session.store, self._session.catalog, self._store_live_references()
-        pin = (self._pin_id, PinKind.KERNEL, self._writer.name)
-        try:
-            store.run(catalog.pin(*pin, checkpoint, other_checkpoints=[references]))
-        except NotebookNotFoundError:  # A later run has superseded `checkpoint`, so the pin names the head.
-            head = store.run(catalog.get_head(self._writer.name))
-            if head is None or head.namespace != self._session.namespace:  # GC marks in that namespace.
-                raise
-            store.run(catalog.pin(*pin, head.checkpoint, other_checkpoints=[references, checkpoint]))
+        session, pin = self._session, (self._pin_id, PinKind.KERNEL, self._writer.name, checkpoint)
+        references = [self._store_live_references()]
+        session.store.run(
+            session.catalog.pin(*pin, other_checkpoints=references, namespace=session.namespace)
+        )
 
     def _store_live_references(self) -> Content:
         """Return a checkpoint that reaches every step, committed or not, and what live objects can load."""

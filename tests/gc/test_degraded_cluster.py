@@ -8,6 +8,7 @@ from recell.cluster.gc.client import COLLECTOR_NAME
 from recell.cluster.gc.driver import TraversalDriver
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.replication.backfill import Backfill
+from recell.cluster.replication.maintenance import MIN_DEFERRAL
 from recell.cluster.replication.messages import StreamKind
 from recell.formats.entry import EntryKind
 from recell.formats.errors import ClusterError, ClusterUnavailableError, StorageFullError
@@ -248,12 +249,30 @@ async def test_recovered_node_rejoins_between_queued_cycles(monkeypatch):
 
 
 @simulated
+async def test_node_that_failed_twice_rejoins_during_a_long_cycle(monkeypatch):
+    async with create_gc_cluster(store_count=4) as cluster:
+        user, node = await SimulatedUser.connect(cluster), cluster.nodes["store-3"]
+        await create_garbage(user)
+        delay_phases(monkeypatch, 4)
+        cycle = asyncio.create_task(user.collect_garbage())
+        for _ in range(2):
+            node.crash()
+            await asyncio.sleep(3)
+            node.start()
+            await asyncio.sleep(3)
+        assert not cluster.placement.members[node.id].is_up
+        await asyncio.sleep(MIN_DEFERRAL)
+        assert cluster.placement.members[node.id].is_up and not cycle.done()
+        assert (await cycle).reclaimed_entries == len(DELETED_CELL) + 1
+
+
+@simulated
 async def test_deferred_node_rejoins_when_a_partition_needs_it():
     async with create_gc_cluster() as cluster:
         user = await SimulatedUser.connect(cluster)
         checkpoint = await create_garbage(user)
         director, deferred, other = cluster.nodes.values()
-        with director.store.maintenance.keep_open():
+        with director.store.maintenance.keep_open(), director.store.maintenance.defer_until_exit():
             for _ in range(2):
                 deferred.crash()
                 await asyncio.sleep(10)

@@ -24,6 +24,8 @@ from recell.cluster.placement import Partition
 from recell.cluster.replication.backfill import Backfill
 from recell.cluster.replication.messages import WRITE, WriteBatch
 from recell.cluster.replication.primary import Primary
+from recell.cluster.replication.replicator import Replicator
+from recell.cluster.replication.stream import WriteStream
 from recell.cluster.store_service import StoreService
 from recell.formats.content import get_digest
 from recell.formats.digest import DIGEST_SIZE
@@ -116,6 +118,46 @@ class Races:
         await self.cluster.wait_until_stable()
         await self.other.collect_garbage()
         await self.other.verify_contents(result)
+
+    async def restart_in_turn_then_collect(self):
+        await self.user.catalog.open_session()
+        result = await self.user.put_result(0)
+        for node in self.cluster.nodes.values():
+            node.crash()
+            await self.cluster.recover()
+        await self.other.collect_garbage()
+        await self.other.verify_contents(result)
+
+    async def lose_both_replicas_then_collect(self):
+        """No transfer succeeds, so no node has the partition's stamps in the end."""
+        await self.user.catalog.open_session()
+        result = await self.user.put_result(0)
+        self.monkeypatch.setattr(GcGuard, "read_stamps", do_nothing)
+        for node in self.cluster.get_replicas(get_digest(result)):
+            node.crash()
+            await self.cluster.wait_until_stable()
+            node.start()
+            await self.cluster.wait_until_stable()
+        await self.other.collect_garbage()
+        await self.other.verify_contents(result)
+
+    async def recover_unconfirmed_discard_then_collect(self):
+        """Only the primary's disk has the retired entry, whose result the session holds."""
+        await self.other.run_task(0)
+        await self.other.collect_garbage(keep_unused=3600)
+        await self.user.catalog.open_session()
+        entry, key = await self.user.run_task(0), make_key(EntryKind.TASK, compute_fingerprint(0))
+        primary = self.cluster.get_replicas(key)[0]
+        self.interleave(
+            WriteStream, "_deliver_batch", lambda pending: key in pending.batch.records, asyncio.Event().wait
+        )
+        discard = asyncio.create_task(self.other.store.discard([(key, entry)]))
+        await asyncio.sleep(0.5)
+        discard.cancel()
+        primary.crash()
+        await self.cluster.recover()
+        await self.other.collect_garbage()
+        await self.other.verify_contents(entry.result)
 
     async def expire_and_collect(self):
         self.user.expire_session()
@@ -247,12 +289,13 @@ class Races:
         await self.other.verify_contents(*results)
 
     async def deduplicate_after_aborted_cycle(self):
-        """No node has seen the epoch of the session. Stamps beyond the memory limit take the node's epoch."""
-        self.monkeypatch.setattr(guard, "MAX_STAMP_COUNT", 0)
+        """No node has seen the epoch of the session. The stamps of a backup take the primary's epoch."""
         await self.create_garbage()
         await begin_cycle(self.cluster.nodes["store-0"].coordinator)
         await self.user.catalog.open_session()
         result = await self.user.put_result(CELL[0])
+        self.cluster.get_replicas(get_digest(result))[0].crash()
+        await self.cluster.wait_until_stable()
         await self.other.collect_garbage()
         await self.other.verify_contents(result)
 
@@ -368,14 +411,12 @@ def skip_stamps(is_skipped, stamp=GcGuard.stamp):
     return GcGuard, "stamp", stamp_others
 
 
-def observe_without_floor(self, state, promoted, observe=GcGuard.observe):
-    observe(self, state, promoted=promoted)
-    self._floor, self._partition_floors = -1, {}
+async def read_without_stamping(self, keys, gc_epoch, receiving_keys=(), read=Primary._read_entries):
+    return await read(self, keys, gc_epoch)
 
 
-def observe_without_promotion(self, state, promoted, observe=GcGuard.observe):
-    observe(self, state, promoted=promoted)
-    self._partition_floors = {}
+def open_batches_without_stamps(self, kind, indexes, stamped_names=(), open_batches=Replicator._open_batches):
+    return open_batches(self, kind, indexes)
 
 
 def select_at_latest_horizon(self, index, names, horizon, select=GcGuard.select_unstamped):
@@ -439,8 +480,17 @@ GUARDS = {
         Races.deduplicate_then_collect,
         skip_stamps(lambda name: len(name) == DIGEST_SIZE),
     ),
-    "restart_floor": (Races.restart_then_collect, (GcGuard, "observe", observe_without_floor)),
-    "promotion_floor": (Races.fail_over_then_collect, (GcGuard, "observe", observe_without_promotion)),
+    "restart_floor": (Races.restart_then_collect, (GcGuard, "get_floor", lambda *_: -1)),
+    "stamps_on_backups": (
+        Races.fail_over_then_collect,
+        (Replicator, "_open_batches", open_batches_without_stamps),
+    ),
+    "floor_of_new_replica": (Races.lose_both_replicas_then_collect, (GcGuard, "get_floor", lambda *_: -1)),
+    "stamps_before_a_move": (
+        Races.recover_unconfirmed_discard_then_collect,
+        (Primary, "_read_entries", read_without_stamping),
+    ),
+    "transfer_of_stamps": (Races.restart_in_turn_then_collect, (GcGuard, "merge_stamps", do_nothing)),
     "sessions_bound_horizon": (
         Races.reuse_cell_then_collect,
         (Roots, "compute_horizon", lambda self, epoch: epoch),

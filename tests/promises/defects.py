@@ -234,16 +234,17 @@ def ignore_sessions() -> None:
 
 def keep_epoch_after_failovers() -> None:
     """After a placement, everything counts as used by the sessions that begin before the next GC cycle."""
-    from msgspec.structs import replace
-
     from recell.cluster.gc.guard import GcGuard
 
-    observe = GcGuard.observe
-    GcGuard.observe = lambda self, state, promoted: observe(
-        self,
-        replace(state, is_placement_epoch=False),
-        promoted=range(1024) if state.is_placement_epoch else promoted,
-    )
+    observe, get_floor, GcGuard.failover_epoch = GcGuard.observe, GcGuard.get_floor, 0
+    GcGuard.get_floor = lambda self, index: max(get_floor(self, index), self.failover_epoch)
+
+    def observe_and_raise_floor(self, state, promoted):
+        if state.is_placement_epoch:
+            self.failover_epoch = state.epoch
+        observe(self, state, promoted=promoted)
+
+    GcGuard.observe = observe_and_raise_floor
 
 
 def block_gc_forever() -> None:

@@ -63,6 +63,8 @@ class Partition(msgspec.Struct, array_like=True, frozen=True):
     """The last replicas that were clean, unless one has lost its disk. Their logs say where they differ."""
     base_epoch: int = 0
     """The epoch in which the partition was last clean."""
+    replica_epochs: dict[NodeId, int] = {}
+    """The last `replicas` that served, each with the epoch since which no request was served without it."""
 
     @property
     def has_all_records(self) -> bool:

@@ -20,10 +20,12 @@ class Pacer:
     """All maintenance work of a node shares one instance (journal/garbage-collection.md)."""
 
     def __init__(self) -> None:
+        self.request_count = 0
         self._request_time = -math.inf
         self._resume_time = -math.inf
 
     def record_request(self) -> None:
+        self.request_count += 1
         self._request_time = asyncio.get_running_loop().time()
 
     async def pause(self) -> None:

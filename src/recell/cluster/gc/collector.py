@@ -77,7 +77,8 @@ class Collector:
         return msgspec.convert({**progress.counts, **fields}, FsckReport)
 
     async def _measure_usage(self, request: None, peer: Connection) -> UsageReport:
-        return await self._usage_queue.run_request(None, self._usage_meter.measure_usage)
+        with self._store.maintenance.defer_until_exit():
+            return await self._usage_queue.run_request(None, self._usage_meter.measure_usage)
 
     async def _run_command(
         self, request: GcRequest | None, after_epoch: int | None, peer: Connection

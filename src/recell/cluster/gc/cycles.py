@@ -10,7 +10,7 @@ from recell.cluster.gc import marks
 from recell.cluster.gc.damage import find_damaged_notebooks, require_readable_checkpoints
 from recell.cluster.gc.driver import DriverActivity, TraversalDriver, check_records_complete
 from recell.cluster.gc.messages import GcMode, GcRequest, Phase, Purpose, TraversalPlan
-from recell.cluster.gc.phases import MISSING_RECORDS, UNSWEPT_PARTITIONS
+from recell.cluster.gc.phases import MISSING_RECORDS, POSTPONED_COMPACTIONS, UNSWEPT_PARTITIONS
 from recell.cluster.gc.progress import Generation, Progress, ProgressRecord
 from recell.cluster.gc.roots import Roots, begin_cycle, read_roots, remove_expired_records
 from recell.cluster.gc.tracing import EXAMINED_OBJECTS
@@ -22,6 +22,7 @@ from recell.formats.errors import ClusterError, ClusterUnavailableError, Storage
 
 FULL_CYCLE_INTERVAL = 7 * 86400.0
 # Compaction scans a node's index, so a cycle of GcMode.ROUTINE omits it until this much of the store is dead.
+# One of GcMode.AUTOMATIC then omits it on busy nodes.
 MIN_COMPACTED_FRACTION = 0.01
 # A mark is stored again whenever it rises. So a cycle is full once the routine ones have examined this many
 # times as many objects as the last full one, and at least MIN_EXAMINED_LIMIT.
@@ -75,7 +76,8 @@ class CycleRunner:
     async def run_command(self, after_epoch: int) -> tuple[Progress, bool]:
         """Return the outcome of a command that began after `after_epoch`, and whether this call ended it."""
         if self._request and self._request.is_dry_run:
-            return await self._simulate_cycle(self._request), True
+            with self._store.maintenance.defer_until_exit():
+                return await self._simulate_cycle(self._request), True
         await self._store.refresh()
         progress = await self._record.load_progress()
         is_continued = progress is not None and progress.can_answer(self._request, after_epoch)
@@ -87,7 +89,8 @@ class CycleRunner:
             return await self._finish_command(None, False, is_durable=True), True
         except StorageFullError:
             # A nearly full node has no room for marks. They then stay in temporary files.
-            return await self._finish_command(None, False, is_durable=False), True
+            with self._store.maintenance.defer_until_exit():
+                return await self._finish_command(None, False, is_durable=False), True
 
     async def _finish_command(
         self, previous: Progress | None, is_continued: bool, is_durable: bool
@@ -124,7 +127,7 @@ class CycleRunner:
         return progress.plan.is_durable and progress.plan.loss_version == self._store.placement.loss_version
 
     def _needs_repetition(self, progress: Progress) -> bool:
-        """A primary that took over during the cycle can delete in the next one, which reuses the marks."""
+        """A primary without the stamps of this cycle can delete in the next one, which reuses the marks."""
         has_failed_over = self._store.placement.version != progress.plan.placement_version
         return has_failed_over and bool(progress.counts.get(UNSWEPT_PARTITIONS)) and not progress.is_repeated
 
@@ -145,6 +148,7 @@ class CycleRunner:
         )
         progress = Progress(plan, request, epoch, Generation(now))
         if request:
+            progress.generation.uncompacted_bytes = previous.generation.uncompacted_bytes if previous else 0
             self._reuse_marks(progress, previous, roots, is_continued)
             if previous and is_continued:
                 progress.first_epoch, progress.is_repeated = previous.first_epoch, previous.is_repeated
@@ -226,8 +230,10 @@ class CycleRunner:
             return
         counts, generation = progress.counts, progress.generation
         dead_bytes = generation.uncompacted_bytes + counts.get("reclaimed_bytes", 0)
-        may_omit = not counts.get("is_full") and self._request and self._request.mode is GcMode.ROUTINE
-        if not may_omit or dead_bytes > MIN_COMPACTED_FRACTION * counts.get("live_bytes", 0):
-            await driver.run_stages((*MARK_PHASES, *SWEEP_PHASES, Phase.COMPACT))
-            dead_bytes = 0
+        assert self._request is not None
+        mode, is_due = self._request.mode, dead_bytes > MIN_COMPACTED_FRACTION * counts.get("live_bytes", 0)
+        if is_due or counts.get("is_full") or mode is not GcMode.ROUTINE:
+            phase = Phase.COMPACT_UNLESS_BUSY if mode is GcMode.AUTOMATIC and not is_due else Phase.COMPACT
+            await driver.run_stages((*MARK_PHASES, *SWEEP_PHASES, phase))
+            dead_bytes = dead_bytes if counts.get(POSTPONED_COMPACTIONS) else 0
         generation.uncompacted_bytes = dead_bytes

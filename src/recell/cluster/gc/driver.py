@@ -20,7 +20,7 @@ END_TIMEOUT = 1.0
 
 _TRACE_PHASES = (Phase.TRACE_ROOTS, Phase.TRACE)
 # Every replica runs these, and not only the primary.
-_REPLICA_PHASES = (Phase.VERIFY, Phase.COMPACT)
+_REPLICA_PHASES = (Phase.VERIFY, Phase.COMPACT, Phase.COMPACT_UNLESS_BUSY)
 
 
 def check_records_complete(placement: Placement, indexes: Sequence[int]) -> None:

@@ -4,6 +4,7 @@ import enum
 
 import msgspec
 
+from recell.cluster.gc.guard import StampPage
 from recell.rpc.method import Method
 
 DEFAULT_KEEP_UNUSED = 14 * 86400.0
@@ -97,6 +98,7 @@ class Phase(enum.Enum):
     SWEEP_TASK_ENTRIES = "sweep task entries"
     SWEEP_BLOBS = "sweep blobs"
     COMPACT = "compact"
+    COMPACT_UNLESS_BUSY = "compact unless busy"
     VERIFY = "verify"
     COMPARE_REPLICAS = "compare replicas"
     DISCARD_MARKS = "discard marks"
@@ -160,6 +162,14 @@ class MarkRequest(msgspec.Struct):
     chunks: list[tuple[int, bytes]]
 
 
+class StampRequest(msgspec.Struct):
+    """The sender has been a replica of partition `index` since the placement `first_version`."""
+
+    index: int
+    first_prefix: int
+    first_version: int
+
+
 COLLECT = Method("gc.collect", GcRequest, GcReport)
 # The request has the meaning of `GcRequest.after_epoch`.
 CHECK: Method[int | None, FsckReport] = Method("gc.check", int | None, FsckReport)
@@ -175,3 +185,4 @@ ADD_MARKS = Method("gc.add_marks", MarkRequest, None)
 # Starts the step unless it is running, and waits a few seconds for it.
 RUN_PHASE = Method("gc.run_phase", PhaseRequest, PhaseResult)
 READ_REPLICA = Method("gc.read_replica", list[bytes], list[bytes | None])
+READ_STAMPS: Method[StampRequest, StampPage | None] = Method("gc.read_stamps", StampRequest, StampPage | None)

@@ -4,6 +4,7 @@ from recell.cluster.gc import marks
 from recell.cluster.gc.inventory import Category
 from recell.cluster.gc.messages import PartitionResult, Phase, Purpose
 from recell.cluster.gc.scan import Scanner
+from recell.cluster.gc.stamp_transfer import fetch_stamps
 from recell.cluster.gc.sweep import Sweeper
 from recell.cluster.gc.tracing import Tracer
 from recell.cluster.gc.traversal import Traversal
@@ -13,6 +14,8 @@ from recell.cluster.gc.verification import Verifier
 MISSING_RECORDS = "missing_records"
 # Counts the partitions in which nothing could be deleted, because their primary lacks the stamps.
 UNSWEPT_PARTITIONS = "unswept_partitions"
+# Counts the nodes that were too busy for a compaction which would free little.
+POSTPONED_COMPACTIONS = "postponed_compactions"
 SWEPT_CATEGORIES = {
     Phase.SWEEP_CELL_ENTRIES: Category.CELL_ENTRIES,
     Phase.SWEEP_TASK_ENTRIES: Category.TASK_ENTRIES,
@@ -36,6 +39,9 @@ async def run_partition_phase(traversal: Traversal, phase: Phase, index: int) ->
             await Scanner(traversal, partition).update_inventory()  # The former primary's barrier is lost.
         await Tracer(traversal, partition).trace_queue()
         return PartitionResult()
+    if phase in SWEPT_CATEGORIES:
+        await fetch_stamps(traversal.store, index)
+        traversal.check_partition(partition)
     inventory = await Scanner(traversal, partition).update_inventory()
     if phase is Phase.SCAN:
         absent_marks = traversal.list_deferred_marks(partition, marks.RECORD_TAGS)

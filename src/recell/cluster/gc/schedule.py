@@ -11,6 +11,7 @@ from recell.cluster.gc.messages import COLLECT, GcMode, GcRequest, Purpose
 from recell.cluster.gc.progress import ProgressRecord
 from recell.cluster.store_service import StoreService
 from recell.formats.errors import RecellError
+from recell.storage.engine import StorageEngine
 
 CHECK_INTERVAL = 30.0
 CYCLE_INTERVAL = 6 * 3600.0
@@ -22,6 +23,13 @@ FULL_DISK_KEEP_UNUSED = 86400.0
 _LAST_START_KEY = "gc/last-scheduled-start"
 
 _logger = logging.getLogger(__name__)
+
+
+def is_space_low(engine: StorageEngine) -> bool:
+    files = engine.files
+    return files.get_free_bytes() < max(
+        2 * engine.reserved_bytes, LOW_SPACE_FRACTION * files.get_used_bytes()
+    )
 
 
 class GcSchedule:
@@ -39,7 +47,7 @@ class GcSchedule:
             try:
                 if free_bytes < 2 * self._engine.reserved_bytes:
                     await self._collect_if_due(LOW_SPACE_CYCLE_INTERVAL, GcRequest(FULL_DISK_KEEP_UNUSED))
-                elif free_bytes < LOW_SPACE_FRACTION * self._engine.files.get_used_bytes():
+                elif is_space_low(self._engine):
                     await self._collect_if_due(LOW_SPACE_CYCLE_INTERVAL, GcRequest())
                 elif self._store.is_primary(COLLECTOR_NAME):
                     await self._resume_routine_cycle()

@@ -39,6 +39,9 @@ from recell.storage.scans import iterate_records
 
 MAX_UNSENT_MARKS = 128 * 1024
 CHUNKS_PER_LOAD_STEP = 8
+# On many nodes most chunks have only a few marks, and a pause or a commit for every few would take minutes.
+BYTES_PER_LOAD_STEP = 32 * 1024
+CHUNKS_PER_DELETION = 1024
 SENT_MARKS = "has_sent_marks"
 
 
@@ -150,12 +153,11 @@ class Traversal:
         if partition.is_loaded or not self.plan.epoch:
             return
         plan, has_traced_chunks = self.plan, False
-        engine, after = self.store.storage.engine, b""
+        engine, after, obsolete_keys, unpaced_size = self.store.storage.engine, b"", list[Key](), 0
         while rows := engine.scan_records(
             partition.prefixes, after, CHUNKS_PER_LOAD_STEP, [EntryKind.GC_MARKS]
         ):
             after = rows[-1][0]
-            obsolete_keys = []
             for (key, _), entries in zip(rows, decode_records([record for _, record in rows]), strict=True):
                 purpose, generation = parse_chunk_key(key)
                 if (purpose, generation) == (plan.purpose, plan.generation):
@@ -164,9 +166,15 @@ class Traversal:
                     raise OutdatedMarksError(f"generation {generation} has replaced {plan.generation}")
                 elif purpose in (plan.purpose, Purpose.FSCK):
                     obsolete_keys.append(key)
-            if obsolete_keys:
+            if len(obsolete_keys) >= CHUNKS_PER_DELETION:
                 await self.store.delete(obsolete_keys, [])
-            await self.store.storage.pacer.pause()
+                obsolete_keys = []
+            if (unpaced_size := unpaced_size + sum(len(record) for _, record in rows)) >= BYTES_PER_LOAD_STEP:
+                await self.store.storage.pacer.pause()
+                unpaced_size = 0
+            self.check_partition(partition)
+        if obsolete_keys:
+            await self.store.delete(obsolete_keys, [])
             self.check_partition(partition)
         if not (partition.scanned_version or has_traced_chunks):
             partition.scanned_version = self.take_record_version(partition)

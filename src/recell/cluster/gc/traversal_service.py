@@ -17,7 +17,8 @@ from recell.cluster.gc.messages import (
     Purpose,
     TraversalPlan,
 )
-from recell.cluster.gc.phases import SWEPT_CATEGORIES, run_partition_phase
+from recell.cluster.gc.phases import POSTPONED_COMPACTIONS, SWEPT_CATEGORIES, run_partition_phase
+from recell.cluster.gc.schedule import is_space_low
 from recell.cluster.gc.traversal import SENT_MARKS, Traversal, check_cycle_epoch
 from recell.cluster.gc.verification import read_replica
 from recell.cluster.replication.messages import PEER_ROLES
@@ -32,6 +33,9 @@ POLL_TIMEOUT = 5.0
 COMMIT_INTERVAL = 2.0
 # A node forgets an unfinished traversal when its driver has not called for this long.
 DRIVER_TIMEOUT = 120.0
+# A node is busy if it receives this many requests a second during the sample (journal/gc-on-busy-nodes.md).
+BUSY_REQUEST_RATE = 20
+LOAD_SAMPLE_DURATION = 0.5
 
 
 @dataclasses.dataclass
@@ -185,9 +189,12 @@ class TraversalService:
 
     async def _run_phase(self, active: _ActiveTraversal, phase: Phase, indexes: list[int]) -> None:
         traversal, get_time = active.traversal, asyncio.get_running_loop().time
-        if phase is Phase.COMPACT:
-            freed_bytes = await self._compact_storage() if indexes else 0
-            traversal.counts["freed_disk_bytes"] += freed_bytes
+        if phase in (Phase.COMPACT, Phase.COMPACT_UNLESS_BUSY):
+            if indexes and phase is Phase.COMPACT_UNLESS_BUSY and await self._should_postpone_compaction():
+                traversal.counts[POSTPONED_COMPACTIONS] += 1
+            elif indexes:
+                freed_bytes = await self._compact_storage()
+                traversal.counts["freed_disk_bytes"] += freed_bytes
             active.results |= dict.fromkeys(indexes, PartitionResult())
             return
         remaining = indexes[::-1]
@@ -212,6 +219,15 @@ class TraversalService:
             traversal.check_plan()
             # The client counts this wait as progress, so it would resume the traversal forever.
             raise ClusterError(str(error)) from None
+
+    async def _should_postpone_compaction(self) -> bool:
+        """No node's traversal sends requests during this phase, so only those of clients count."""
+        storage = self._store.storage
+        if is_space_low(storage.engine):
+            return False
+        initial_count = storage.pacer.request_count
+        await asyncio.sleep(LOAD_SAMPLE_DURATION)
+        return storage.pacer.request_count - initial_count >= BUSY_REQUEST_RATE * LOAD_SAMPLE_DURATION
 
     async def _compact_storage(self) -> int:
         async with self._compaction_lock:

@@ -94,6 +94,8 @@ class Backup:
 
     async def _receive_batch(self, batch: WriteBatch, peer: Connection) -> WriteReceipt:
         is_synced = True
+        if batch.stamped_names:
+            self._tracker.guard.add_stamps(batch.stamped_names, batch.gc_epoch)
         if batch.disk_marks:
             self._marks.record_marks(batch.sender, batch.disk_marks)
         has_writes = bool(batch.records or batch.blobs)

@@ -71,6 +71,9 @@ class WriteBatch(msgspec.Struct, array_like=True):
     """The primary's number of the last of these writes."""
     use_times: dict[Digest, int] = {}
     """Earlier uses of blobs, which a replica has missed."""
+    stamped_names: list[ObjectName] = []
+    """The keys and digests that requests have used, in `gc_epoch` or earlier. See GcGuard."""
+    gc_epoch: int = 0
 
 
 class WriteReceipt(msgspec.Struct, array_like=True):

@@ -138,6 +138,7 @@ class _EpochPlanner:
             return partition
         holders = {node: partition.holders[node] for nodes in history for node in nodes}
         holders |= {node: self._epoch for node in replicas if holders.get(node, BLOBS_ONLY) == BLOBS_ONLY}
+        previous_epochs = {} if self._is_restored else partition.replica_epochs
         successor = Partition(
             self._epoch,
             (),
@@ -147,6 +148,8 @@ class _EpochPlanner:
             holders,
             base=partition.base,
             base_epoch=partition.base_epoch,
+            replica_epochs={node: previous_epochs.get(node, self._epoch) for node in replicas}
+            or previous_epochs,
         )
         if not replicas:
             return successor

@@ -100,7 +100,7 @@ class Primary:
         joined_records = join_records(records)
         if not (checks_misses or found_keys) and all(key[0] == EntryKind.TASK for key in keys):
             return joined_records
-        await self._confirm_operation(operation)
+        await self._confirm_operation(operation, found_keys)
         await self._persist_uses(operation, found_keys)
         held_keys = {key for check in checks for key in (await check.wait_for_receipt()).found_keys}
         disputed = sorted(held_keys.intersection(missed_keys)) if held_keys else []
@@ -114,7 +114,7 @@ class Primary:
         keys = [key for key, _ in items]
         archived: dict[Key, Key] = {}
         while True:
-            operation, index = await self._read_entries([*keys, *archived], gc_epoch)
+            operation, index = await self._read_entries([*keys, *archived], gc_epoch, [*archived.values()])
             required = {
                 make_variant_key(key, entry.variant): key
                 for key, entry in items
@@ -144,7 +144,9 @@ class Primary:
         self._pending_swap_counts.update(changes.keys())
         try:
             await self._append_to_logs(changes, {}, gc_epoch)
-            operation, index = await self._read_entries([*keys, *variant_keys, *retired_keys], gc_epoch)
+            operation, index = await self._read_entries(
+                [*keys, *variant_keys, *retired_keys], gc_epoch, retired_keys
+            )
         finally:
             self._pending_swap_counts.subtract(changes.keys())
         # Another primary would have reported these logs as settled.
@@ -177,7 +179,7 @@ class Primary:
         for archival in archivals:
             index.copy_to_archive(archival, self._replicator.create_version())
         await self._write_entries(operation, index, index.changed)
-        operation, index = await self._read_entries(list(keys), gc_epoch)
+        operation, index = await self._read_entries(list(keys), gc_epoch, list(keys))
         for archival in archivals:
             index.remove_archived(archival)
         await self._write_entries(operation, index, keys)
@@ -363,16 +365,24 @@ class Primary:
             if gc_epoch > guard.state.epoch:
                 raise SessionExpiredError(f"Session epoch {gc_epoch} is unknown to the coordinator")
 
-    async def _confirm_operation(self, operation: _Operation) -> None:
+    async def _confirm_operation(
+        self, operation: _Operation, stamped_names: Sequence[ObjectName] | None = None
+    ) -> None:
+        """The backups stamp `stamped_names`, by default all of the operation's, before they answer."""
+        stamped_names = operation.names if stamped_names is None else stamped_names
         if not self._replicator.is_committed(operation.names):
             # A version only has to exceed those on nodes that are not replicas at present.
             partitions = [self._tracker.placement.partitions[index] for index in operation.indexes]
             has_other_holders = any(len(item.holders) > len(item.replicas) for item in partitions)
             await self._replicator.commit(
-                operation.kind, operation.indexes, operation.names, needs_versions=has_other_holders
+                operation.kind,
+                operation.indexes,
+                operation.names,
+                needs_versions=has_other_holders,
+                stamped_names=stamped_names,
             )
         else:
-            await self._replicator.verify_epochs(operation.indexes)
+            await self._replicator.verify_epochs(operation.indexes, stamped_names)
 
     async def _persist_uses(self, operation: _Operation, names: Sequence[ObjectName]) -> None:
         """Make the use of `names` durable on every replica, directly after `operation` was confirmed."""
@@ -387,9 +397,20 @@ class Primary:
         finally:
             self._use_commit_counts[operation.kind] -= bool(outdated)
 
-    async def _read_entries(self, keys: list[Key], gc_epoch: int) -> tuple[_Operation, EntryLists]:
-        """The caller passes the result to `_write_entries` before it yields."""
+    async def _read_entries(
+        self, keys: list[Key], gc_epoch: int, receiving_keys: Sequence[Key] = ()
+    ) -> tuple[_Operation, EntryLists]:
+        """The caller passes the result to `_write_entries` before it yields.
+
+        A recovery may adopt a write that was never confirmed, so the backups stamp `receiving_keys` first.
+        """
         operation = await self._prepare_operation(StreamKind.RECORDS, keys, gc_epoch)
+        guard, stamped_epoch = self._tracker.guard, None
+        while receiving_keys and stamped_epoch != guard.state.epoch:
+            stamped_epoch = guard.state.epoch
+            guard.stamp(receiving_keys, stamped_epoch)
+            await self._replicator.verify_epochs(operation.indexes, receiving_keys)
+            operation = await self._prepare_operation(StreamKind.RECORDS, keys, gc_epoch)
         entry_lists = decode_records(self._engine.get_records(keys))
         return operation, EntryLists(dict(zip(keys, entry_lists, strict=True)))
 

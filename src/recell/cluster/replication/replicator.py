@@ -160,14 +160,16 @@ class Replicator:
         names: Iterable[ObjectName] = (),
         *,
         needs_versions: bool = True,
+        stamped_names: Sequence[ObjectName] = (),
     ) -> None:
         """Return once every replica of the partitions at `indexes` has fsynced all earlier writes of `kind`.
 
         Raises NotPrimaryError if the epoch of a partition has ended. Otherwise `names` count as committed.
         Unless it `needs_versions`, it succeeds on a full disk that already holds every entry and blob.
+        The backups also receive the GC stamps of `stamped_names`.
         """
         version, write_number = self._tracker.placement.version, self._write_number
-        batches = self._open_batches(kind, indexes)
+        batches = self._open_batches(kind, indexes, stamped_names)
         for pending in batches:
             pending.is_committing = True
         await (self._storage.sync() if needs_versions else sync_contents(self._storage))
@@ -186,9 +188,9 @@ class Replicator:
             if uncommitted.get(name, write_number + 1) <= write_number:
                 del uncommitted[name]
 
-    async def verify_epochs(self, indexes: Collection[int]) -> None:
+    async def verify_epochs(self, indexes: Collection[int], stamped_names: Sequence[ObjectName] = ()) -> None:
         """Raise NotPrimaryError if another primary may have served one of the partitions before this call."""
-        batches = self._open_batches(StreamKind.EPOCH_CHECKS, indexes)
+        batches = self._open_batches(StreamKind.EPOCH_CHECKS, indexes, stamped_names)
         await self._verify_receipts(batches, indexes, self._tracker.placement.version)
 
     def attach_missed_keys(self, keys: Sequence[Key]) -> list[PendingBatch]:
@@ -243,9 +245,19 @@ class Replicator:
         partitions = self._tracker.placement.partitions
         return sorted({node_id for index in indexes for node_id in partitions[index].backups})
 
-    def _open_batches(self, kind: StreamKind, indexes: Collection[int]) -> list[PendingBatch]:
-        self._tracker.check_primary(indexes, self._tracker.placement.version)
-        return [self._open_batch(node_id, kind) for node_id in self._list_backups(indexes)]
+    def _open_batches(
+        self, kind: StreamKind, indexes: Collection[int], stamped_names: Sequence[ObjectName] = ()
+    ) -> list[PendingBatch]:
+        placement, gc_epoch = self._tracker.placement, self._tracker.guard.state.epoch
+        self._tracker.check_primary(indexes, placement.version)
+        batches = {node_id: self._open_batch(node_id, kind) for node_id in self._list_backups(indexes)}
+        for name, index in zip(stamped_names, placement.get_indexes(stamped_names), strict=True):
+            for node_id in placement.partitions[index].replicas[1:]:
+                pending = batches[node_id]
+                pending.batch.stamped_names.append(name)
+                pending.batch.gc_epoch = gc_epoch
+                pending.byte_count += len(name)
+        return list(batches.values())
 
     def _open_batch(self, node_id: NodeId, kind: StreamKind) -> PendingBatch:
         version = self._tracker.placement.version

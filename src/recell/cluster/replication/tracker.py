@@ -188,6 +188,8 @@ class PlacementTracker:
             if placement.partitions[index].epoch > previous.version or index not in previous_indexes
         ]
         self.guard.observe(decode_gc_state(snapshot.get_value(GC_STATE_KEY)), promoted=promoted)
+        if is_member:
+            self.guard.update_coverages(placement, self.node_id)
         self._gc_revision = snapshot.get_revision(GC_STATE_KEY)
         if placement.version > previous.version:
             self._engine.set_metadata(_METADATA_NAME, encoded)

@@ -1,5 +1,6 @@
 """An upgrade reruns the work that used a package, however it is installed and reached."""
 
+import shutil
 import zipfile
 
 import pytest
@@ -24,6 +25,7 @@ def install_without_version_in_name(site_directory, version):
 
 
 def install_from_directory(site_directory, version):
+    shutil.rmtree(site_directory / "heat-1.0.dist-info", ignore_errors=True)  # As pip does.
     source = "import pathlib\nLIMIT = pathlib.Path(__file__).with_name('limit.txt').read_text()"
     files = {
         "heat/__init__.py": source,

@@ -15,6 +15,8 @@ from recell.fingerprint.environment import (
     get_packages,
     get_providers,
     get_version,
+    hash_files,
+    list_module_files,
 )
 from recell.fingerprint.unscanned_packages import hash_unscanned_package, is_unscanned
 from recell.formats.digest import hash_parts
@@ -84,6 +86,9 @@ def _hash_present_edits(package: str) -> bytes:
         return unscanned_digest
     parts = []
     for metadata_directory in map(get_metadata_directory, get_providers(package)):
+        if "-" not in os.path.basename(metadata_directory).rpartition(".")[0]:
+            # An upgrade may rewrite NAME.egg-info in place, which leaves an earlier scan's version in use.
+            parts.append(hash_files(list_module_files(package)))
         try:
             record_time, sources = _read_record(metadata_directory)
         except OSError:

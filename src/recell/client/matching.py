@@ -33,18 +33,19 @@ from recell.tracing.scope import suspend_tracing
 _TASK_PREFIX = make_key(EntryKind.TASK, b"")
 
 
-class Selection(msgspec.Struct, kw_only=True):
+class Selection(msgspec.Struct, kw_only=True, gc=False):
     """The outcome of checking the entries of one key.
 
     `lost_entry` is an entry that cannot be used because its observations or written files are missing, or
     because one of its nested tasks no longer has the result that it used.
+    A map has one for each task, so the defaults allocate nothing that the garbage collector would scan.
     """
 
     match: Entry | None = None
     lost_entry: Entry | None = None
-    observations: list[Observation] = []
-    changes: list[Observation] = []
-    rejected_variants: list[bytes] = []
+    observations: Sequence[Observation] = ()
+    changes: Sequence[Observation] = ()
+    rejected_variants: tuple[bytes, ...] = ()
 
     def list_unconfirmed_trees(self, entries: list[Entry]) -> list[Content]:
         """Return the task trees of `entries` whose results must still be saved for a match."""
@@ -67,7 +68,7 @@ class Candidate(Selection):
     has_modified_in_place: bool = False
     effects: Effects | None = None
     missed_inputs: dict[Observation, str] = {}  # The assumed inputs that `match` found absent.
-    searches: list[Observation] = []  # Those of a volatile execution, whose entry lacks them.
+    searches: Sequence[Observation] = ()  # Those of a volatile execution, whose entry lacks them.
     conflicting_path: str = ""
     has_type_conflict: bool = False
     worker: str = ""  # That of the execution, if it is known.
@@ -99,7 +100,7 @@ def find_matches(
     """Look up `keys`, and return the oldest entry of each that holds in `view`. This blocks."""
     selections = [Selection() for _ in keys]
     _fill_selections(selections, keys, file_view.store.lookup(keys), view, file_view)
-    return [(item.match, item.observations) if item.match else None for item in selections]
+    return [(item.match, list(item.observations)) if item.match else None for item in selections]
 
 
 def _select_entries(candidates: list[Candidate], view: View, file_view: FileView) -> None:
@@ -185,21 +186,21 @@ def _fill_selections(
                 if not (view.namespace or entry.flags & USES_IMPORT or is_alternate_variant(entry.variant)):
                     selection.lost_entry = entry
                     break
-                selection.rejected_variants.append(entry.variant)
+                selection.rejected_variants += (entry.variant,)
                 continue
             selection.changes = sorted(changed.intersection(observations))
-            selection.rejected_variants.append(entry.variant)
+            selection.rejected_variants += (entry.variant,)
         # If the selected entry is unusable, the queue must not answer the call because a later one exists.
-        selection.rejected_variants += [entry.variant for entry in remaining]
+        selection.rejected_variants += tuple([entry.variant for entry in remaining])
     return records
 
 
-def _select_preconditions(observations: list[Observation], effects: Effects) -> list[Observation]:
+def _select_preconditions(observations: Sequence[Observation], effects: Effects) -> list[Observation]:
     if not effects.files:
         return []
     from recell.tracing.outputs.destinations import select_preconditions
 
-    return select_preconditions(observations, effects.files)
+    return select_preconditions(list(observations), effects.files)
 
 
 def _are_changes_of_siblings(changes: list[Observation], effects: Effects) -> bool:
@@ -252,7 +253,7 @@ def _install_effects(candidates: list[Candidate], view: View, file_view: FileVie
         subjects = (strip_selector(item.subject) for item in preconditions)
         if any(item in changed_directories or is_covered(item, changed_subjects) for item in subjects):
             _publish_group(group, records, view, file_view)
-            group, candidate.match, candidate.rejected_variants = [], None, []
+            group, candidate.match, candidate.rejected_variants = [], None, ()
             _select_entries([candidate], view, file_view)
         if match := candidate.match:
             if match.effects not in records:

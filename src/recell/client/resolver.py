@@ -566,8 +566,11 @@ def _can_delay_matching(candidates: list[Candidate]) -> bool:
 
 def _record_written_files(candidates: list[Candidate]) -> None:
     """None of `candidates` waited for another, so all their reads may precede all their writes."""
-    for candidate in candidates:
-        if files := candidate.match and candidate.batch.written_files:
+    # The tasks of a map usually share one record of observations.
+    for candidate in {
+        (item.batch, id(item.observations)): item for item in candidates if item.match
+    }.values():
+        if files := candidate.batch.written_files:
             files.add_task_reads(candidate.observations, candidate.batch.definition.group.view)
     for candidate in candidates:
         if candidate.effects and (files := candidate.batch.written_files):

@@ -2,7 +2,8 @@
 
 A worker only sleeps: for 0.4 s, twice that if it has not checked the shard before, and six times that on a
 slow machine. Times count from the start of a run, whose check must wait 1.1 s as on MooseFS. `first` is a
-cluster's first check. Before each of the `later` ones, --churn of the workers are replaced.
+cluster's first check. Before each of the `later` ones, --churn of the workers are replaced. With --rate,
+that many later checks start each second, at random times.
 """
 
 import argparse
@@ -77,10 +78,13 @@ class SimulatedCluster:
 async def run_trial(seed: int, options: argparse.Namespace) -> tuple[list[float], float]:
     await asyncio.sleep(seed / 8)
     cluster, samples = SimulatedCluster(seed, options.slow_machines), []
-    for _ in range(options.checks):
-        samples.append(await cluster.time_check(options.rehearsal))
+    for index in range(options.checks):
+        samples.append(check := asyncio.create_task(cluster.time_check(options.rehearsal)))
+        await (
+            asyncio.sleep(cluster.generator.expovariate(options.rate)) if options.rate and index else check
+        )
         cluster.replace_workers(options.churn)
-    return samples, cluster.execution_count / options.checks
+    return await asyncio.gather(*samples), cluster.execution_count / options.checks
 
 
 async def run_trials(options: argparse.Namespace) -> None:
@@ -98,6 +102,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--slow-machines", type=int, default=6)
     parser.add_argument("--churn", type=float, default=0.0)
+    parser.add_argument("--rate", type=float, default=0.0)
     parser.add_argument("--rehearsal", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--trials", type=int, default=24)
     parser.add_argument("--checks", type=int, default=7)

@@ -29,8 +29,6 @@ from recell.rpc.handlers import HandlerTable
 from recell.rpc.input_queue import InputQueue
 
 MAX_ATTEMPT_COUNT = 3
-# Of one request, where workers are spare. This bounds the load that many users put on a file system.
-MAX_CONCURRENT_EXECUTIONS = 2
 # A worker that has not answered a ping for this many seconds is not asked, and nobody waits for it.
 PING_TIMEOUT = 1.0
 # In seconds. Where workers are scarce, the others must take a late one's shards, so it is soon asked again.
@@ -42,16 +40,11 @@ MAX_KEPT_RESPONSE_BYTES = 64 * 2**20
 _RESPONSE_OVERHEAD_BYTES = 1024
 
 
-@dataclass(eq=False)
+@dataclass
 class _Execution:
-    """A second worker is asked once the first has taken `hedge_delay` seconds.
-
-    `workers` are those to ask in order, and `has_spare_workers` is as `_choose_workers` returns it.
-    """
+    """A second worker is asked once the first has taken `hedge_delay` seconds."""
 
     start_time: float
-    workers: list[WorkerRecord]
-    has_spare_workers: bool
     hedge_delay: float = math.inf
     response: asyncio.Task[FileResponse | None] = field(init=False)
 
@@ -65,8 +58,8 @@ class FileRequestRouter:
         self._worker_input = worker_input or InputQueue()
         self._counters = counters
         self._workers = workers
-        self._running: dict[Digest, list[_Execution]] = {}
-        self._kept = OrderedDict[Digest, tuple[float, FileResponse]]()  # With the execution's start time.
+        self._executions: dict[Digest, _Execution] = {}
+        self._kept_sizes = OrderedDict[Digest, int]()
         self._kept_size = 0
         self._responsiveness = Responsiveness()
 
@@ -75,56 +68,40 @@ class FileRequestRouter:
         server.register(HEDGE_FILE_REQUEST, self._hedge_request, is_forwarded=True)
 
     async def _route_request(self, request: FileRequest, peer: Connection) -> FileResponse | None:
-        """Requests that the running executions are too old for share the next one."""
+        """Requests that the running execution is too old for share the next one."""
         key = request.compute_key()
         min_start_time = time.monotonic() - request.max_age
-        while True:
-            if (kept := self._kept.get(key)) and kept[0] > min_start_time:
-                self._counters["merged_file_requests_total"] += 1
-                return kept[1]
-            running = self._running.get(key, [])
-            if execution := next((item for item in running if item.start_time > min_start_time), None):
+        while execution := self._executions.get(key):
+            if execution.start_time > min_start_time:
                 self._counters["merged_file_requests_total"] += 1
                 return await asyncio.shield(execution.response)
-            if not running or (len(running) < MAX_CONCURRENT_EXECUTIONS and running[0].has_spare_workers):
-                return await asyncio.shield(self._start_execution(key, request, peer.identity.user).response)
-            await asyncio.wait([item.response for item in running], return_when=asyncio.FIRST_COMPLETED)
+            if execution.response.done():
+                break
+            await asyncio.wait([execution.response])
+        self._counters["file_requests_total"] += 1
+        self._kept_size -= self._kept_sizes.pop(key, 0)
+        execution = self._executions[key] = _Execution(time.monotonic())
+        execution.response = asyncio.create_task(self._execute_request(key, request, peer.identity.user))
+        return await asyncio.shield(execution.response)
 
     async def _hedge_request(self, request: tuple[Digest, float], peer: Connection) -> None:
         key, hedge_delay = request
-        for execution in self._running.get(key, ()):
+        if execution := self._executions.get(key):
             execution.hedge_delay = min(execution.hedge_delay, hedge_delay)
 
-    def _start_execution(self, key: Digest, request: FileRequest, user: str) -> _Execution:
-        """The workers that running executions have asked first are asked last."""
-        self._counters["file_requests_total"] += 1
-        running = self._running.setdefault(key, [])
+    async def _execute_request(self, key: Digest, request: FileRequest, user: str) -> FileResponse | None:
         workers, has_spare_workers = self._choose_workers(key, request, user)
-        workers.sort(key=lambda worker: any(item.workers[:1] == [worker] for item in running))
-        running.append(execution := _Execution(time.monotonic(), workers, has_spare_workers))
-        execution.response = asyncio.create_task(self._execute_request(key, request, execution))
-        return execution
-
-    async def _execute_request(
-        self, key: Digest, request: FileRequest, execution: _Execution
-    ) -> FileResponse | None:
-        try:
-            response = await self._ask_workers(request, execution)
-        finally:
-            self._running[key].remove(execution)
-            if not self._running[key]:
-                del self._running[key]
-        if response and (key not in self._kept or self._kept[key][0] < execution.start_time):
-            self._discard_response(key)
-            self._kept[key] = (execution.start_time, response)
-            self._kept_size += len(response.body) + _RESPONSE_OVERHEAD_BYTES
-            while self._kept_size > MAX_KEPT_RESPONSE_BYTES:
-                self._discard_response(next(iter(self._kept)))
+        response = await self._ask_workers(workers, request, self._executions[key], has_spare_workers)
+        if response is None:
+            del self._executions[key]
+            return None
+        self._kept_sizes[key] = len(response.body) + _RESPONSE_OVERHEAD_BYTES
+        self._kept_size += self._kept_sizes[key]
+        while self._kept_size > MAX_KEPT_RESPONSE_BYTES:
+            oldest_key, size = self._kept_sizes.popitem(last=False)
+            self._kept_size -= size
+            del self._executions[oldest_key]
         return response
-
-    def _discard_response(self, key: Digest) -> None:
-        if kept := self._kept.pop(key, None):
-            self._kept_size -= len(kept[1].body) + _RESPONSE_OVERHEAD_BYTES
 
     def _choose_workers(
         self, key: Digest, request: FileRequest, user: str
@@ -154,9 +131,14 @@ class FileRequestRouter:
                 break
         return (preferred + doubtful)[:MAX_ATTEMPT_COUNT], has_spare_workers
 
-    async def _ask_workers(self, request: FileRequest, execution: _Execution) -> FileResponse | None:
+    async def _ask_workers(
+        self,
+        workers: list[WorkerRecord],
+        request: FileRequest,
+        execution: _Execution,
+        has_spare_workers: bool,
+    ) -> FileResponse | None:
         """Ask each next worker once all earlier ones have failed or are late. The first response stands."""
-        workers, has_spare_workers = execution.workers.copy(), execution.has_spare_workers
         attempts: dict[asyncio.Task[bytes | None], tuple[WorkerRecord, float]] = {}
 
         def are_all_late(max_duration: float, max_silent_time: float) -> bool:

@@ -57,6 +57,19 @@ Without the changes to offers, and with inputs of 500 KB that saturated the simu
 0.118 and 0.127 to 0.073 and 0.072. Store CPU did not fall in that run (1.07 and 1.14 ms; 1.14 and 1.21), and the median wait rose from 4.5 and 5.1 s
 to 6.1 and 7.1 s, while the machine's load rose from 39 to 59. In the simulation, the rule for offers alone takes an idle holder from two requests to one.
 
+Behind long tasks, with `--workers 64 --holders 64 --hosts 4 --members 120 --min-members 4 --edits 16 --load 2 --load-seconds 200`, side by side for six rounds.
+The later version also has that day's other changes, such as cheaper commits.
+
+| Version | Round | Leases | Requests to stores | Tasks at their holder | Median wait; p90, s |
+| --- | --- | --- | --- | --- | --- |
+| 1b339b03 | First | 0.151 | 3.6 | 0.72 | 6.4; 41 |
+| | Others | 0.059 to 0.069 | 1.04 to 1.15 | 0.82 to 0.85 | 0.76 to 1.46; 2.2 to 2.9 |
+| 05f321c3 | First | 0.071 | 2.4 | 0.80 | 6.0; 31 |
+| | Others | 0.021 to 0.027 | 0.52 to 0.73 | 0.93 to 0.99 | 0.74 to 1.38; 1.4 to 2.7 |
+
+I did not find out why the first round is slow in both. An earlier pair of two rounds had medians of 4.3 and 1.1 s before, and 4.2 and 2.3 s after.
+**So the counts fell, and no gain in the wait is shown:** on this machine the store nodes are not the limit.
+
 ## Reductions and tiles
 
 Real workers' spans of that day showed two more kinds of lease.

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from recell.cluster.config import ClusterConfig, NodeConfig
 from recell.formats.cyclic_gc import pause_cyclic_gc
+from recell.formats.thread_pool import BestEffortThreadPool
 from recell.rpc.address import join_address, split_address
 from recell.rpc.budget import MemoryBudget
 from recell.rpc.server import Server
@@ -42,6 +43,7 @@ class Node:
     async def serve(self, listen_host: str, on_listening: Callable[[], None]) -> None:
         """Serve until `stop`, or until a drain finishes. SIGTERM and SIGINT start a drain."""
         raise_descriptor_limit()
+        asyncio.get_running_loop().set_default_executor(BestEffortThreadPool(None, "asyncio"))
         try:
             bound_address = await self._server.bind(
                 join_address(listen_host, split_address(self._node.address)[1])

@@ -343,16 +343,19 @@ class LeaseRun:
         time_limit += max(OVERRUN_DURATION, OVERRUN_FRACTION * time_limit)
         start_time, start_deadline = None, self._loop.time() + PROCESS_START_TIMEOUT
         while self._lease.calls and (start_time is None or self._loop.time() < start_time + time_limit):
-            process = processes.acquire_process(group.id, group.definition, self._devices)
+            try:
+                process = processes.acquire_process(group.id, group.definition, self._devices)
+            except BlockingIOError:  # A new fork server could not start.
+                if not await self._wait_for_resources(start_deadline):
+                    raise
+                continue
             process.fork_client.use_count += 1
             self._fork_clients.append(process.fork_client)
             try:
                 self._starting_process = process
                 await process.idle
                 self._starting_process = None
-                if process.has_lacked_resources() and self._loop.time() < start_deadline:
-                    self.release_waiting_tasks()
-                    await asyncio.sleep(PROCESS_START_INTERVAL)
+                if process.has_lacked_resources() and await self._wait_for_resources(start_deadline):
                     continue
                 start_time = start_time or self._loop.time()
                 await self._run_batch(process, contents, start_time + time_limit)
@@ -363,6 +366,14 @@ class LeaseRun:
             duration = self._loop.time() - start_time - process.setup_duration
             self._report.task_cost = max(duration / self._finished_count, MIN_TASK_COST)
             self._resources.groups.record_cost(group, self._report.task_cost)
+
+    async def _wait_for_resources(self, deadline: float) -> bool:
+        """Return whether to try another process. Other workers may take the later tasks meanwhile."""
+        if self._loop.time() >= deadline:
+            return False
+        self.release_waiting_tasks()
+        await asyncio.sleep(PROCESS_START_INTERVAL)
+        return True
 
     async def _run_batch(
         self, process: TaskProcess, contents: dict[Content, channel.LocalContent], overrun_time: float

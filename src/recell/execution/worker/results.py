@@ -5,7 +5,6 @@ import contextlib
 import itertools
 import time
 from collections.abc import Awaitable, Callable
-from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
@@ -32,6 +31,7 @@ from recell.formats.digest import Buffer
 from recell.formats.entry import USES_IMPORT, Entry, make_alternate_variant
 from recell.formats.merkle import build_tree
 from recell.formats.records import encode_record
+from recell.formats.thread_pool import BestEffortThreadPool
 from recell.formats.trace import (
     DATA_KINDS,
     EffectKind,
@@ -81,7 +81,7 @@ class ResultWriter:
         self._digests = store.digests
         # These threads wait for store calls that use the default executor, so they cannot be part of it.
         # More threads only contend for the GIL, which every file operation releases.
-        self._executor = ThreadPoolExecutor(slot_count + 1, "result-writer")
+        self._executor = BestEffortThreadPool(slot_count + 1, "result-writer")
 
     async def store_results(
         self,

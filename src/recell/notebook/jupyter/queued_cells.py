@@ -1,7 +1,8 @@
-"""Lets the cells of a Run All share their lookups and their checks of inputs, as those of `recell run` do.
+"""Lets the cells of a Run All share their lookups, as those of `recell run` do.
 
 What the kernel reads after a request has arrived is as fresh as that request needs. It stands until a cell
 executes, or another kind of request intervenes (journal/exchanges.md).
+Each cell checks its files at its turn.
 """
 
 import collections
@@ -16,7 +17,7 @@ from recell.notebook.jupyter.request_queue import RequestQueue
 class QueuedCells:
     def __init__(self, sequence: CellSequence, queue: RequestQueue) -> None:
         self._sequence, self._queue = sequence, queue
-        # The next requests, which had arrived when the present period of the files began.
+        # The next requests, which had arrived when the cells were looked up.
         self._covered_ids = collections.deque[str]()
         self._has_next_cell = False
         self._searched_id = ""  # The request whose lookup the last save has made.
@@ -25,6 +26,7 @@ class QueuedCells:
         """Unless it `may_share`, cells are being saved in the background, and may replace results."""
         sequence, searched_id, self._searched_id = self._sequence, self._searched_id, ""
         if may_share and self._covered_ids and self._covered_ids.popleft() == request_id:
+            sequence.session.file_view.files.renew_shared_stamps()
             return
         next_cells = self._queue.list_next_cells(request_id)
         self._covered_ids.clear()

@@ -92,6 +92,15 @@ class FileSnapshot:
     def begin_period(self) -> None:
         """Forget every stamp, and remember those on shared mounts from now on. No cell may be running."""
         self.discard_lookup_results()
+        self._reset_stamps()
+
+    def renew_shared_stamps(self) -> None:
+        """As `begin_period`, but only for the files on shared mounts."""
+        if get_mount_table().has_shared_mounts:
+            self._discard_early_checks()
+            self._reset_stamps()
+
+    def _reset_stamps(self) -> None:
         if get_mount_table(0).by_path:
             self._cache = self._cache or StampCache(_open_change_feed())
             self._cache.reset(start_time := take_command_start())

@@ -3,8 +3,7 @@
 Symptom: during a Run All of restored cells, another machine changes `input.txt` from 30 to 32. Seconds later the last cell, which
   prints that file, is restored with 30. ipykernel prints 32. The next execution of the cell is right.
 Trigger: the file is on a shared mount, and an earlier restored cell of the same Run All checked it. On a local disk it is seen.
-Cause (read from the code; the control confirms the trigger): notebook/jupyter/queued_cells.py, `QueuedCells.begin_request`, calls
-  `begin_period` once for all queued cells, however long their restoration takes.
+Cause: all queued cells shared one period of checks, however long their restoration took.
 --control sends each cell after the reply to the previous one. --edit makes the last cell execute, and passes.
 """
 

@@ -60,7 +60,7 @@ Workers have no such thread; their steps are bounded instead.
 
 | Dimension | Largest run | What sets the limit |
 | --- | --- | --- |
-| Maps of one client | 6,000. 40,000 maps of 2 tasks on 4 slots did not finish in 150 s at a load of 100; the cause was not examined. | A queue holds 500,000 calls. A runnable map behind n blocked ones waits for up to n/32 ticks of 0.1 s, and n/8 with many users. |
+| Maps of one client | 40,000 maps of 2 tasks, at the store CPU time per task of 300 maps (4.0 against 4.4 ms). Half of the tasks had finished when it was stopped after 90 s. | The client, which used 1.6 ms of CPU time per map and took 78 s to submit them. A queue holds 500,000 calls. A runnable map behind n blocked ones waits for up to n/32 ticks of 0.1 s, and n/8 with many users. |
 | Users | Not raised | A pull still examines every user, and a tick up to 24 lanes of each. |
 | Inputs of one call | 1,000,000 results of 600 bytes; 18,900 of 120 KB | The message limit of 128 MiB, at 41 bytes per result (computed). The worker and the task process each hold all small inputs. |
 | Calls or maps that repeat a RefList | 1,500 with 40,000 results each | The client's memory. A store node reached 131 MiB for calls and 144 MiB for maps, against about 2 GB and 1,846 MiB. |

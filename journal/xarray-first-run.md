@@ -24,6 +24,8 @@ an `lstat` and a read of 4 MiB. MooseFS keeps the page cache between opens, but 
 The local figures below come from one 32-core machine at a load of 35 to 116, so counts and CPU times say more than waits. Where
 MooseFS is named, it is 3.0.117 with one mount per worker and 2 ms added to each message to or from the master. Designs alternated.
 
+[first-run-client.md](first-run-client.md) continues this at 40,000 files on 400 workers.
+
 ## Concatenating in tasks
 
 xarray concatenates in the caller, after the last file is open. For a grid of paths it first combines each column by an independent

@@ -124,7 +124,8 @@ def test_library_of_a_later_cell_does_not_delay_a_short_check(project):
     cells += ["print(scipy.__name__, 'pandas' in sys.modules)", "print(pandas.NA)"]
     setup = """
 from recell.libraries.import_hooks import call_after_import
-call_after_import("recell.notebook.runner", lambda module: setattr(module, "LATER_IMPORT_DELAY", 600))
+constants = {"LATER_IMPORT_DELAY": 600, "MIN_SLOW_IMPORT_DURATION": 0}
+call_after_import("recell.notebook.runner", lambda module: vars(module).update(constants))
 """
     assert run_with_remote_check(project, cells, "scipy", setup, 2) == "remote\nscipy False\n<NA>\n"
 

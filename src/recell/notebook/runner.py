@@ -61,7 +61,9 @@ if TYPE_CHECKING:
 MAX_RESTARTS = 3
 MAX_PREFETCHED_CELL_COUNT = 32
 # In seconds. An import cannot be interrupted, so one that is not needed next would delay a shorter check.
+# That applies once imports have taken MIN_SLOW_IMPORT_DURATION (journal/first-edits.md).
 LATER_IMPORT_DELAY = 1.0
+MIN_SLOW_IMPORT_DURATION = 0.6
 _POLL_INTERVAL = 0.002
 
 
@@ -274,9 +276,10 @@ class NotebookRunner:
             recorder, first_sources = self._recorder, select_until_first_library(state, sources)
             with self._shell.capture_streams():
                 recorder.import_libraries(first_sources, state, is_finished)
-                deadline = time.monotonic() + LATER_IMPORT_DELAY
+                is_slow = self.get_import_duration() >= MIN_SLOW_IMPORT_DURATION
+                deadline = time.monotonic() + LATER_IMPORT_DELAY * is_slow
                 while recorder.interpreter.imports.has_pending_modules() and not is_finished():
-                    if time.monotonic() > deadline:
+                    if time.monotonic() >= deadline:
                         recorder.import_libraries(sources, state, is_finished)
                         return
                     time.sleep(_POLL_INTERVAL)

@@ -28,6 +28,16 @@ Compaction scans the index twice in steps of 256 rows, copies the recent packs w
 
 I did not let steps grow on a lagging event loop. That would shorten a cycle, but give GC more of the node that everybody waits for.
 
+## Before and after
+
+The same `routed_edits`, with three rounds of 25 edits, and then three beside one plain `recell gc` after another. One run of each version, at the same time, on the shared machine.
+The later one also has other changes to commits and leases. Its nodes were not saturated, so **neither version shows the doubled wait**, and no fault was injected.
+
+| | Median wait: alone; with `gc` | Store CPU for each task: alone; with `gc` |
+| --- | --- | --- |
+| Before | 2.3–3.2 s; 2.2–3.0 s | 0.62–0.73 ms; 1.48–1.54 ms |
+| After | 2.3–2.6 s; 2.1–2.2 s | 0.54–0.60 ms; 1.01–1.34 ms |
+
 ## What remains
 
 A cycle that deletes over 1% compacts as slowly as before. On a busy cluster a plain `recell gc` is always a full cycle, and may take a fifth of a node's time.

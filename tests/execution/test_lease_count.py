@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 
 from recell.execution import protocol
-from recell.execution.messages import Call
+from recell.execution.messages import Call, Failure
 from recell.execution.protocol import MIN_CACHED_SIZE, TaskResult
 from recell.execution.queue.dispatcher import MIN_REORDERING_WORKER_COUNT
 from recell.execution.queue.locality import CALLS_PER_STRAY_CALL, MAX_STRAY_INPUT_SIZE
@@ -80,6 +80,16 @@ def test_map_with_small_results_is_leased_in_order_after_its_first_result():
     indexes = [index for index, _ in run_map(create_queues(queue_count=1, batch_count=4), 1000)]
     assert len(indexes) == CALL_COUNT
     assert indexes[1:] == sorted(indexes[1:])
+
+
+def test_map_is_leased_in_order_after_its_first_failure():
+    [driver], indexes = create_queues(queue_count=1, batch_count=4), []
+    for node_id in NODE_IDS * 2:
+        [lease] = driver.queue.dispatcher.grant_leases(node_id, protocol.PullRequest(1, 1)).leases
+        indexes += map(int.from_bytes, lease.task_ids)
+        failures = [protocol.TaskFailure(task_id, Failure("malformed")) for task_id in lease.task_ids]
+        driver.complete_attempts(node_id, *failures)
+    assert indexes[1:] == [index for index in range(CALL_COUNT) if index != indexes[0]][: len(indexes) - 1]
 
 
 @pytest.mark.parametrize("is_busy", [False, True])

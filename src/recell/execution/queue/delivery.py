@@ -44,6 +44,7 @@ class Delivery:
         Nobody checks the inputs of a failure. In another view, or at a later time, the tasks may succeed.
         """
         tasks, group_id = owner.tasks, owner.batch.lane.group.id
+        owner.batch.lane.has_failed_calls = True
         for waiter in list(tasks.waiters):
             if waiter is owner or (waiter.precedes_attempt and waiter.batch.lane.group.id == group_id):
                 self.answer_waiter(waiter).failed += [

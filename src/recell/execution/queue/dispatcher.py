@@ -370,6 +370,7 @@ class Dispatcher:
         """Take the oldest calls, unless they belong to a large map whose results workers may cache."""
         if (
             backlog is lane.backlogs.get(None)
+            and not lane.has_failed_calls  # A client raises the error only after the map's first calls end.
             and (lane.max_result_size is None or lane.max_result_size >= MIN_CACHED_SIZE)
             and len(self._workers) >= MIN_REORDERING_WORKER_COUNT
             and next(iter(lane.batches)).call_ids[len(self._workers) :]  # Small batches keep their order.

@@ -117,6 +117,7 @@ class Lane(msgspec.Struct, eq=False):
     job_endings: list[str] = []
     position_count: int = 0
     max_result_size: int | None = None
+    has_failed_calls: bool = False
 
     @property
     def has_few_suspects(self) -> bool:

@@ -90,16 +90,17 @@ class AsyncStorage:
             for task in tasks:
                 task.cancel()
 
-    async def sync(self) -> None:
-        """Return when every earlier write is durable.
+    async def sync(self, position: int | None = None) -> None:
+        """Return when every earlier write is durable, or those up to the engine's write `position`.
 
         After StorageFullError the writes stay visible, and become durable when there is space.
         """
         if self.engine.table.corruption is not None:
             raise self.engine.table.corruption  # It may have interrupted a write.
-        if self.engine.durable_position < self.engine.write_position:
+        position = self.engine.write_position if position is None else position
+        if self.engine.durable_position < position:
             future = asyncio.get_running_loop().create_future()
-            self._waiters.append((self.engine.write_position, future))
+            self._waiters.append((position, future))
             self._commit_requested.set()
             await future
 

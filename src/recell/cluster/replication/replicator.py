@@ -171,7 +171,7 @@ class Replicator:
         version, write_number = self._tracker.placement.version, self._write_number
         batches = self._open_batches(kind, indexes, stamped_names)
         for pending in batches:
-            pending.is_committing = True
+            pending.commit_position = self._storage.engine.write_position
         await (self._storage.sync() if needs_versions else sync_contents(self._storage))
         await self._verify_receipts(batches, indexes, version, needs_versions)
         if batches:
@@ -272,9 +272,10 @@ class Replicator:
     async def _attach_marks(self, pending: PendingBatch) -> None:
         """Several backups also need each other's marks, which only a second round can bring them."""
         is_small = pending.byte_count <= MAX_MARKED_BATCH_BYTES
-        if pending.is_committing and is_small and self._tracker.placement.replica_count == 2:
+        if pending.commit_position is not None and is_small and self._tracker.placement.replica_count == 2:
             with contextlib.suppress(RecellError):
-                await self._storage.sync()
+                # Batches are prepared in series, so waiting for later writes would cost each another fsync.
+                await self._storage.sync(pending.commit_position)
                 pending.batch.disk_marks = self._marks.list_outgoing_marks()
 
     async def _send_batch(self, node_id: NodeId, batch: WriteBatch) -> WriteReceipt:

@@ -25,8 +25,8 @@ _RETRY_DELAY = 0.05
 class PendingBatch:
     batch: WriteBatch
     byte_count: int = 0
-    is_committing: bool = False
-    """Whether a commit waits for this batch, and therefore needs the backup to save the sender's mark."""
+    commit_position: int | None = None
+    """The sender's write position at the last commit that waits for this batch. Its mark must include it."""
     outcome: WriteReceipt | StorageFullError | None = None
     finished: asyncio.Event = dataclasses.field(default_factory=asyncio.Event)
 

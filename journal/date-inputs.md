@@ -43,7 +43,7 @@ The first version also rejected the fresh result of a task that had run past mid
 
 **An import keeps the author's date only while the site lacks an input.** Executing would fail there. With the inputs, the partner gets today's answer.
 
-**`time.time()` has the opposite default.** `self.start = time.time()` and deadline loops are far more common than cutoffs, and the
+**`time.time()` had the opposite default** until [it gave stale answers](bugs/date-reading-is-not-observed.md). `self.start = time.time()` and deadline loops are far more common than cutoffs, and the
 analysis cannot follow them. It counts only once it is converted to a date, or an age or a file's time is subtracted.
 
 ## What was needed to hook it

@@ -164,6 +164,37 @@ def test_timer_of_a_local_module_is_restored(project):
     assert project.run().executed == []
 
 
+def test_unix_time_is_followed_into_a_function_of_a_local_module(project):
+    project.write_file(
+        "timing.py",
+        "import time\ndef report(start): print(time.time() - start)\n"
+        "def get_cutoff(end, age): return end - age\n"
+        "def restart(start):\n    report(start)\n    print(time.time() - start)\n    return start",
+    )
+    cells = [
+        "import time, timing\nfrom timing import report",
+        "first = time.time()\ntiming.report(first)",
+        "second = time.time()",
+        "report(start=second)",
+        "def work():\n    start = time.time()\n    report(start)\nwork()",
+        "def wait(deadline):\n    while time.time() < deadline: pass",
+        "wait(time.time() + 0.01)",
+        "cutoff = timing.get_cutoff(time.time(), 86400)",
+        "end = abs(timing.restart(time.time()))",
+    ]
+    project.run(cells)
+    set_local_date(project, is_next_day=True)
+    assert project.run().executed == [8, 9]
+
+
+def test_printed_time_of_day_is_restored_until_a_later_cell_computes_with_it(project):
+    cells = ["from datetime import datetime", "started = datetime.now().time()\nprint(started)"]
+    project.run(cells)
+    assert project.run().executed == []
+    project.run([*cells, "print(started.hour < 12)"])
+    assert 2 in project.run().executed
+
+
 def test_stamp_becomes_an_input_when_a_later_cell_computes_with_it(project):
     cells = [IMPORTS, "today = date.today()", "print('run of', today)"]
     project.run(cells)

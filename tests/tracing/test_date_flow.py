@@ -43,6 +43,7 @@ def list_verdicts(source, form, kind=TreeKind.NOTEBOOK):
         "start = now()\ndef select(start): return data[start:]",
         "start = now()\nframe.query(condition)\n__recell_magic__('%run plots.ipynb')\nprint(now() - start)",
         "__recell_magic__('%run setup.ipynb')\ntoday = now()\nprint(today)",
+        "today = now()\nprint(today)\nframe.query(f'tas > {threshold}')",
         "end = now()\nranges.sort(key=lambda end: -end)",
         "today = now()\n__recell_magic__('%time select(date.today())')",
         "def work():\n    start = now()\n    return compute(), now() - start",
@@ -109,6 +110,7 @@ def test_stamp_is_no_computation(source):
         "today = now()\n__recell_magic__('!fetch $today')",
         "today = now()\nwork(globals())",
         "today = now()\nframe.query(condition)",
+        "today = now()\ncondition = 'day < @today'\nframe.query(f'tas > 0 and {condition}')",
         "today = now()\nexec(path.read_text())",
         "today = now()\n__recell_magic__('%run -i report.py')",
         "for index in range(2):\n    select(previous)\n    previous = now()",
@@ -147,6 +149,19 @@ def test_any_other_use_is_a_computation(source):
     assert not is_stamp(source)
 
 
+TIMERS_WITH_COMMON_NAMES = [
+    "self.time = now()\nprint(now() - self.time)\nplot(dataset.time)",
+    "records.append({'time': now()})\nplot(dataset['time'])",
+    "start = now()\nprint(now() - start)\nif is_short: start = 1990\nselect(start)",
+    "def load(): return select(start)\nstart = now()\nprint(now() - start)\nstart = 1990",
+]
+PROGRESS_CLASS = (
+    "class Progress:\n    def __init__(self, start): self.start = start\n"
+    "    def show(self, start): print(time.time() - start, time.time() - self.start)\n"
+    "    def select(self, end, age): return end - age\n"
+)
+
+
 @pytest.mark.parametrize(
     ("source", "expected"),
     [
@@ -164,6 +179,18 @@ def test_any_other_use_is_a_computation(source):
         ("@recell.task\ndef work(): return now(), 1", True),
         ("writer.writerow([now(), 1])", True),
         ("state = State(start=now())\nprint(now() - state.start)", True),
+        *((source, True) for source in TIMERS_WITH_COMMON_NAMES),
+        ("start = time.time()\nend = now()\nprint(end - start, 'data' in globals())", True),
+        ("if start := now(): print(now() - start)", True),
+        ("get_elapsed = lambda start: time.time() - start\nprint(get_elapsed(now()))", True),
+        (PROGRESS_CLASS + "progress = Progress(now())\nprogress.show(now())", True),
+        (PROGRESS_CLASS + "progress = Progress(0)\nprogress.select(now(), 600)", False),
+        (PROGRESS_CLASS + "progress = Progress(0)\nprogress = other\nother.show(now())", False),
+        ("end = now()\nif is_fixed: end = 5\nselect(end)", False),
+        ("start = now()\nselect(start)\nprint(now() - start)", False),
+        ("state = {'end': now()}\nselect(state['end'])\nprint(now() - state['end'])", False),
+        ("state = {'end': now()}\nalias = state\nselect(alias['end'])", False),
+        ("records.append({'end': now()})\nselect(records[0]['end'] - 86400)", False),
         ("select(now())", False),
         ("select(until=now())", False),
         ("select(date.fromtimestamp(now() + 86400))", False),
@@ -209,6 +236,11 @@ def test_global_of_a_module_is_a_stamp_only_as_a_timer(source, expected):
         ("select(now() - timedelta(days=30))", Form.READING, False),
         ("print(now() - timedelta(hours=5), now().hour)", Form.READING, False),
         ("deadline = now() + timedelta(minutes=5)\nwhile now() < deadline: work()", Form.READING, False),
+        ("deadline = now() + timedelta(minutes=5)\nis_late = now() > deadline", Form.READING, False),
+        ("last = now()\nif now() - 60 > last: report()", Form.TIMER, False),
+        ("file = open(path, 'w')\nfile.write(f'{now().time()} done')", Form.READING, False),
+        ("if now().time() > noon: work()", Form.READING, True),
+        ("def load(end=None):\n    if end is None: end = now()\n    select(end - 3600)", Form.TIMER, True),
         ("start = now()\nis_slow = now() - start > timedelta(minutes=5)", Form.READING, False),
     ],
 )

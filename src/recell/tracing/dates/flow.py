@@ -18,6 +18,7 @@ from collections.abc import Container, Iterable
 from typing import NamedTuple
 
 from recell.tracing.dates import time_of_day, timestamps
+from recell.tracing.dates.callees import list_callees
 from recell.tracing.dates.scopes import SyntaxIndex, get_callee_name, map_arguments, pair_items
 
 # In seconds. A smaller number is the initial value of a timer, such as 0.
@@ -119,10 +120,15 @@ class _Flow:
         self.is_exposed = self.has_duration = self.has_global = False
         self.has_computation = self.has_age = self.uses_time_of_day = False
         self._index, self._call, self._kind, self._age_names = index, call, kind, age_names
-        self._visited: set[tuple[ast.AST, Form]] = set()
+        self._visited: set[tuple[ast.AST, Form, bool]] = set()
+        # False while following a load that may give another value than the Unix time.
+        self._is_certain, self._has_uncertain_use = True, False
         # The keys of the dictionary entries that have a timestamp. None is an unknown key.
         self._keys: set[str | None] = set()
         self._lookups: dict[ast.AST, str] = {}
+        self._is_in_callee = (
+            False  # The values of other parameters are unknown, and the tree may lack `call`.
+        )
 
     def follow_call(self, form: Form) -> None:
         if form is Form.TIMESTAMP:
@@ -136,18 +142,34 @@ class _Flow:
                 self.follow_value(node, Form.TIMESTAMP)
 
     def follow_value(self, node: ast.AST, form: Form) -> None:
-        if (node, form) not in self._visited:
-            self._visited.add((node, form))
+        if (key := (node, form, self._is_certain)) not in self._visited:
+            self._visited.add(key)
             try:
                 self._follow_use(node, form)
             except _ComputationFound:
-                self.has_computation = True
+                if self._is_certain or self.has_age or form not in (Form.TIMER, Form.TIMESTAMP):
+                    self.has_computation = True
+                else:
+                    self._has_uncertain_use = True
+
+    def _follow_possible_timer(self, node: ast.AST) -> bool:
+        """Follow a load that may give another value. Only an age or a conversion to a date counts there.
+
+        Return whether it has any other use that is not shown to be harmless.
+        """
+        previous = self._is_certain, self._has_uncertain_use, self.is_exposed
+        self._is_certain = self._has_uncertain_use = self.is_exposed = False
+        self.follow_value(node, Form.TIMER)
+        has_use = self._has_uncertain_use or self.is_exposed
+        self._is_certain, self._has_uncertain_use, self.is_exposed = previous
+        return has_use
 
     def _follow_use(self, node: ast.AST, form: Form) -> None:
         parent = self._index.parents[node]
-        if form in (Form.READING, Form.TIMER) and self._keeps_time_of_day(node, parent, form):
+        if self._keeps_time_of_day(node, parent, form):
             result = _Flow(self._index, self._call, self._kind, ())  # It may only be shown.
-            result.follow_value(parent, Form.PART)
+            is_time = isinstance(parent, ast.Attribute) and parent.attr == "time"
+            result.follow_value(parent, Form.TIMESTAMP if is_time else Form.PART)
             self.uses_time_of_day |= result.has_computation or isinstance(parent, ast.Compare)
         derived_form = Form.TEXT if form.is_text else Form.PART
         container_form = form if form.is_text else Form.PART
@@ -161,6 +183,9 @@ class _Flow:
                     self._follow_assignment(target, form)
             case ast.AnnAssign(target, value=value) if value is node:
                 self._follow_assignment(target, form)
+            case ast.NamedExpr(target):
+                self._follow_assignment(target, form)
+                self.follow_value(parent, form)
             case ast.Tuple() if unpacked_target := self._find_unpacked_target(parent, node):
                 self._follow_assignment(unpacked_target, form)
             case ast.IfExp(test) if test is not node:
@@ -219,12 +244,16 @@ class _Flow:
 
     def _keeps_time_of_day(self, node: ast.AST, parent: ast.AST, form: Form) -> bool:
         """Return whether the value of `parent` differs within a day, given the whole reading `node`."""
+        if form not in (Form.READING, Form.TIMER):
+            return False
         match parent:
-            case ast.BinOp(left, ast.Sub(), right) if left is node:
+            case ast.BinOp(left, ast.Sub(), right) if left is node and not self._is_deadline_test(
+                self._index.parents[parent]
+            ):
                 offsets = filter(None, [right, *self._list_values(right)])
                 return any(time_of_day.is_partial_day(item, form is Form.TIMER) for item in offsets)
             case ast.Compare(ops=[ast.Lt() | ast.LtE() | ast.Gt() | ast.GtE()]) if form is Form.READING:
-                return time_of_day.is_selection(self._index, parent)
+                return time_of_day.is_selection(self._index, parent) and not self._is_deadline_test(parent)
         return isinstance(parent, ast.Attribute) and parent.attr in time_of_day.FIELDS
 
     def _add_key(self, key: ast.AST) -> None:
@@ -270,6 +299,10 @@ class _Flow:
             case ast.BinOp(left, ast.Sub(), right) if left is node and self._is_age_or_file_time(right):
                 self.has_age = True
                 raise _ComputationFound
+            case ast.BinOp(left, ast.Sub(), right) if self._is_in_callee and not self._has_timer(
+                right if left is node else left, set()
+            ):
+                raise _ComputationFound
             case ast.BinOp(op=ast.Sub()) | ast.AugAssign(op=ast.Sub() | ast.Add()):
                 self.has_duration = True
             case ast.BinOp(ast.Constant(str()), ast.Mod()) | ast.FormattedValue():
@@ -278,30 +311,59 @@ class _Flow:
                 self.follow_value(parent, Form.TIMER)
             case ast.If() | ast.IfExp() | ast.UnaryOp(ast.Not()):
                 pass  # A Unix time is always true.
-            case ast.Compare(left, _, others) if all(
-                self._has_timer(item, set()) for item in (left, *others)
-            ):
+            case ast.Compare() if self._is_deadline_test(parent):
                 self.has_duration = True
             case ast.keyword(key) if isinstance(call := self._index.parents[parent], ast.Call):
-                if self._index.find_definition(call) or self._is_shown(call, Form.TIMER):
-                    self._follow_argument(call, node, Form.TIMER)
-                else:
+                if not (self._follow_timer_parameter(call, node) or self._is_shown(call, Form.TIMER)):
                     self.is_exposed |= get_callee_name(call) not in ("SimpleNamespace", "dict", "update")
-                    self._follow_stored_timer(key)
+                    self._follow_stored_timer(key, self._find_target(call))
             case ast.Dict(keys, values) if node in values:
-                self._follow_stored_timer(getattr(keys[values.index(node)], "value", None))
+                field = getattr(keys[values.index(node)], "value", None)
+                self._follow_stored_timer(field, self._find_target(parent))
             case ast.Call(ast.Attribute(owner, "append")):
                 self._follow_stored_timer(None, owner)
             case ast.List() | ast.Tuple() if isinstance(statement := self._index.parents[parent], ast.Assign):
                 self._follow_stored_timer(None, statement.targets[0])
             case ast.List() | ast.Tuple():
                 self.follow_value(parent, Form.TIMESTAMP)
-            case ast.Call() if self._index.find_definition(parent):
-                self._follow_argument(parent, node, Form.TIMER)
+            case ast.Call() if self._follow_timer_parameter(parent, node):
+                pass
             case ast.Call():
                 self._follow_argument(parent, node, Form.TIMESTAMP)
             case _:
                 raise _ComputationFound
+
+    def _follow_timer_parameter(self, call: ast.Call, argument: ast.AST) -> bool:
+        """Follow a Unix time into the user's functions that `call` calls. Return False if none is known.
+
+        Other than a function of this tree, the callee must be shown to subtract it from another timer.
+        """
+        if self._index.find_definition(call):
+            self._follow_argument(call, argument, Form.TIMER)
+            return True
+        callees = [] if self._is_in_callee else list_callees(self._index, call)
+        for index, function, has_receiver in callees:
+            parameter = map_arguments(call, function, has_receiver).get(argument)
+            flow = _Flow(index, self._call, self._kind if index is self._index else TreeKind.MODULE, ())
+            flow._is_in_callee = True
+            flow._follow_uses(index.list_all_uses(parameter.arg, function) if parameter else None, Form.TIMER)
+            self.has_duration |= flow.has_duration
+            self.has_global |= flow.has_global
+            self.uses_time_of_day |= flow.uses_time_of_day
+            if flow.has_computation or flow.returned_forms or not flow.has_duration:
+                raise _ComputationFound
+        return bool(callees)
+
+    def _find_target(self, value: ast.AST) -> ast.AST | None:
+        return (
+            statement.targets[0] if isinstance(statement := self._index.parents[value], ast.Assign) else None
+        )
+
+    def _is_deadline_test(self, node: ast.AST) -> bool:
+        """Return whether `node` compares values that are all derived from the clock."""
+        return isinstance(node, ast.Compare) and all(
+            self._has_timer(item, set()) for item in (node.left, *node.comparators)
+        )
 
     def _has_timer(self, expression: ast.AST | None, visited: set[ast.AST]) -> bool:
         """Return whether `expression` is derived from a timer, as a deadline is."""
@@ -323,7 +385,7 @@ class _Flow:
             return
         if self._kind is TreeKind.NOTEBOOK:
             self._follow_uses(self._index.list_calls(function) or None, form)
-        elif function is self._index.find_scope(self._call):
+        elif self._call in self._index.parents and function is self._index.find_scope(self._call):
             self.returned_forms.add(form)
         else:
             self._follow_uses(None, form)
@@ -374,7 +436,9 @@ class _Flow:
                 self.is_exposed |= is_global and self._kind is TreeKind.MODULE and form is not Form.TIMER
                 self.is_exposed |= self._index.has_unknown_use(target)
                 uses = self._index.list_uses(target)
-                if not (uses is None and form is Form.TIMER and self._index.is_subtracted(target.id)):
+                if form is Form.TIMER:
+                    self._follow_timer_variable(target, uses)
+                else:
                     self._follow_uses(uses, form)
             case ast.Subscript(ast.Attribute(attr="attrs")) if form.is_text:
                 pass
@@ -389,26 +453,46 @@ class _Flow:
             case ast.Subscript(ast.Name() as owner, key) if form.is_text:
                 self._add_key(key)
                 self._follow_container(owner, form)
-            case ast.Attribute(attr=key) | ast.Subscript(slice=ast.Constant(key)) if form is Form.TIMER:
-                self._follow_stored_timer(key)
+            case ast.Attribute(owner, key) | ast.Subscript(owner, ast.Constant(key)) if form is Form.TIMER:
+                self._follow_stored_timer(key, owner)
             case ast.Subscript(owner) if form is Form.TIMER:
                 self._follow_stored_timer(None, owner)
             case _:
                 self._follow_uses(None, form)
 
-    def _follow_stored_timer(self, key: object, owner: ast.AST | None = None) -> None:
-        """Follow a Unix time to every attribute or item named `key`, and to every item of `owner`."""
+    def _follow_timer_variable(self, target: ast.Name, uses: list[ast.Name] | None) -> None:
+        """A timer's name, such as `start` or `t`, is often bound to other values too."""
+        if uses is None and not self._index.is_in_difference(target.id):
+            raise _ComputationFound
+        for use in uses or ():
+            values = map(self._index.get_assigned_value, self._index.list_bindings(use))
+            if all(value and self._has_timer(value, set()) for value in values):
+                self.follow_value(use, Form.TIMER)
+            elif self._follow_possible_timer(use):
+                self.is_exposed = True
+
+    def _follow_stored_timer(self, key: object, owner: ast.AST | None) -> None:
+        """Follow a Unix time to the attribute or item `key` of `owner`, or without a key to all its items.
+
+        Another object's member of that name, such as `dataset.time`, is only possibly the same. Its use
+        counts unless the time is shown to be a timer, or is in an unnamed record.
+        """
         self.has_global = True
+        owner_text = owner and ast.unparse(owner)
         for node in self._index.parents:
             match node:
-                case ast.Attribute(_, name, ast.Load()) | ast.Subscript(
-                    _, ast.Constant(name), ast.Load()
+                case ast.Attribute(value, name, ast.Load()) | ast.Subscript(
+                    value, ast.Constant(name), ast.Load()
                 ) if name == key and not self._is_called(node):
-                    self.follow_value(node, Form.TIMER)
-                case ast.Subscript(value, _, ast.Load()) if owner and ast.unparse(value) == ast.unparse(
-                    owner
+                    if ast.unparse(value) == owner_text:
+                        self.follow_value(node, Form.TIMER)
+                    elif self._follow_possible_timer(node) and owner:
+                        self.is_exposed = True
+                case ast.Subscript(value, index, ast.Load()) if (
+                    key is None and ast.unparse(value) == owner_text
                 ):
-                    self.follow_value(node, Form.TIMER)
+                    if not isinstance(index, ast.Slice):
+                        self.follow_value(node, Form.TIMER)
 
     def _is_called(self, node: ast.AST) -> bool:
         """A stored time is never called. The key "time" must not match `time.time`."""

@@ -20,14 +20,16 @@ CLOCK_NAMES = {
     Form.TIMER: ("time",),
 }
 
-# A reading in any other statement, such as the condition of an `if`, is a computation.
+# A reading in any other statement, unless it is in a condition, is a computation.
 _SIMPLE_STATEMENTS = (ast.Assign, ast.AnnAssign, ast.AugAssign, ast.Expr, ast.Return)
 
 
 def name_call(index: SyntaxIndex, call: ast.Call) -> str:
     """Return a name for `call` that ignores layout and other top-level code, or "" for none."""
     statement: ast.AST = index.find_statement(call)
-    if not isinstance(statement, _SIMPLE_STATEMENTS):
+    if isinstance(statement, ast.If | ast.While):
+        statement = statement.test
+    elif not isinstance(statement, _SIMPLE_STATEMENTS):
         return ""
     if index.find_scope(call) is not index.module:
         statement = index.find_top_statement(call)
@@ -84,6 +86,9 @@ class NotebookCode:
         verdicts = [version.list_verdicts(call_name, form) for version in self.list_versions()]
         is_known = form is Form.TIMER or bool(verdicts and verdicts[0])
         return is_known and not any(item.is_computation for items in verdicts for item in items)
+
+    def has_call(self, call_name: str, form: Form) -> bool:
+        return any(version.list_verdicts(call_name, form) for version in self.list_versions())
 
     def uses_time_of_day(self, call_name: str, form: Form) -> bool:
         verdicts = (

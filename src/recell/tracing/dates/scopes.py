@@ -15,6 +15,7 @@ _EVALUATORS = {
     *("eval", "evaluate", "exec", "query"),
     *("__recell_magic__", "getoutput", "run_cell_magic", "run_line_magic", "system"),
 }
+_QUERY_REFERENCE = re.compile(r"(?<!\w)@")
 _RUN_MAGIC = re.compile(r"%run\b|^run$")
 
 
@@ -52,21 +53,33 @@ class SyntaxIndex:
 
     def has_unknown_use(self, target: ast.Name) -> bool:
         """Return whether code that the tree lacks may load the value that is assigned to `target`."""
-        calls = self._unknown_calls
+        calls = {call for call in self._unknown_calls if not _is_formatted_query(call) or self._has_reference}
         return bool(calls) and not calls.isdisjoint(_walk_nodes(self._select_code(target, is_forward=True)))
 
     @cached_property
     def _unknown_calls(self) -> set[ast.AST]:
         return set(filter(_runs_unknown_code, self.parents))
 
-    def is_subtracted(self, name: str) -> bool:
-        """Return whether the variable `name` is subtracted anywhere, as the start of a timer is."""
-        operands = (
-            node.right
-            for node in self.parents
-            if isinstance(node, ast.BinOp) and isinstance(node.op, ast.Sub)
-        )
-        return any(isinstance(node, ast.Name) and node.id == name for node in operands)
+    @cached_property
+    def _has_reference(self) -> bool:
+        """Whether any literal has the `@` with which a query of pandas names a variable."""
+        texts = (node.value for node in self.parents if isinstance(node, ast.Constant))
+        return any(isinstance(text, str) and _QUERY_REFERENCE.search(text) for text in texts)
+
+    def is_in_difference(self, name: str) -> bool:
+        """Return whether the variable `name` is used anywhere as the start or the end of a timer is."""
+        for node in self.parents:
+            match node:
+                case ast.BinOp(_, ast.Sub(), ast.Name(start)) if start == name:
+                    return True
+                case ast.BinOp(ast.Name(end), ast.Sub(), ast.Name() as other) if end == name:
+                    values = map(self.get_assigned_value, self.list_bindings(other))
+                    if any(isinstance(item, ast.Call) and get_callee_name(item) == "time" for item in values):
+                        return True
+                case ast.AugAssign(ast.Name(total), _, ast.Call() as call) if total == name:
+                    if get_callee_name(call) == "time":
+                        return True
+        return False
 
     def list_all_uses(self, name: str, function: ast.AST | None) -> list[ast.Name] | None:
         """Return the loads of the variable `name` of `function`, or of that global, or None if unknown."""
@@ -82,6 +95,8 @@ class SyntaxIndex:
     def get_assigned_value(self, target: ast.AST) -> ast.expr | None:
         match self.parents[target]:
             case ast.Assign(value=value) | ast.AnnAssign(value=value) | ast.withitem(value):
+                return value
+            case ast.NamedExpr(value=value):
                 return value
             case ast.Tuple(targets) as parent:
                 values = self.get_assigned_value(parent)
@@ -173,10 +188,12 @@ def pair_items(keys: list[ast.expr], values: list[ast.expr]) -> dict[ast.AST, as
     return {} if has_star else dict(zip(keys, values, strict=False))
 
 
-def map_arguments(call: ast.Call, function: ast.FunctionDef) -> dict[ast.AST, ast.arg]:
+def map_arguments(
+    call: ast.Call, function: ast.FunctionDef | ast.Lambda, has_receiver: bool = False
+) -> dict[ast.AST, ast.arg]:
     """Return the parameter that receives each argument of `call`, apart from those that are unpacked."""
     signature = function.args
-    positional = [*signature.posonlyargs, *signature.args]
+    positional = [*signature.posonlyargs, *signature.args][has_receiver:]
     parameters: dict[ast.AST, ast.arg] = {}
     if not any(isinstance(item, ast.Starred) for item in call.args):
         extra = [signature.vararg] * len(call.args) if signature.vararg else []
@@ -256,6 +273,13 @@ def _runs_unknown_code(node: ast.AST) -> bool:
         case ast.Constant(str(text)):
             return bool(_RUN_MAGIC.search(text))
     return get_callee_name(node) in ("eval", "exec", "query")
+
+
+def _is_formatted_query(node: ast.AST) -> bool:
+    match node:
+        case ast.Call(ast.Attribute(attr="query"), [ast.JoinedStr(), *_]):
+            return True
+    return False
 
 
 def _may_look_up_name(call: ast.Call, name: str) -> bool:

@@ -24,7 +24,7 @@ from recell.libraries.native_types import patch_class_method, patch_constructor
 from recell.libraries.patching import Function, replace_function
 from recell.tracing.dates import programs, time_of_day
 from recell.tracing.dates.flow import MIN_AGE, Form, TreeKind, follow_reading
-from recell.tracing.dates.notebook_code import CLOCK_NAMES, POOL_CALL_NAMES, name_call
+from recell.tracing.dates.notebook_code import CLOCK_NAMES, POOL_CALL_NAMES, name_call, notebook_code
 from recell.tracing.dates.readings import (
     LOCAL_ZONE,
     TASK_MARKER,
@@ -112,6 +112,8 @@ class _VariablesWithAges:
 
 
 _usages: dict[tuple[CodeType, str, int, Form], _Usage] = {}
+# The present cell's calls whose time of day only the whole notebook can show to be harmless.
+_deferred_calls: set[tuple[str, Form]] = set()
 
 
 def install_date_hooks() -> None:
@@ -139,6 +141,9 @@ def complete_date_readings(log: AccessLog, view: View, start_time: float, is_tas
         elif resolution is programs.Resolution.DATE:
             zone = UTC_ZONE if programs.is_utc(command) else _get_zone(LOCAL_ZONE, start_time, is_task, view)
             log.notes.add(Note(NoteKind.DATE, zone, truncate_to_date(format_time(zone, start_time))))
+    while _deferred_calls:
+        if not notebook_code.has_call(*_deferred_calls.pop()):
+            log.mark_volatile(time_of_day.REASON)
     if any(note.kind is NoteKind.DATE and uses_time_of_day(note.subject) for note in log.notes):
         log.mark_volatile(time_of_day.REASON)
 
@@ -223,7 +228,9 @@ def _record_reading(
         for returned_form in usage.returned_forms:
             _record_reading(frame and frame.f_back, returned_form, zone, seconds, has_time)
     elif (usage is not None or form is not Form.TIMER) and is_recording():
-        if usage and usage.uses_time_of_day:
+        if usage and usage.uses_time_of_day and usage.call_name and not state.staging_directory:
+            _deferred_calls.add((usage.call_name, form))
+        elif usage and usage.uses_time_of_day:
             mark_volatile(time_of_day.REASON)
         form = Form.UNRESOLVED_TIMER if usage and usage.is_unresolved else form
         _add_reading(

@@ -11,6 +11,7 @@ from recell.cluster.gc.client import call_collector
 from recell.cluster.reachability import find_missing_contents
 from recell.cluster.replication import recent_writes
 from recell.cluster.replication.backfill import Backfill
+from recell.cluster.replication.messages import StreamKind
 from recell.formats.content import INLINE_TAG, get_digest, make_stored_content
 from recell.formats.entry import DIGEST_ONLY, Entry, EntryKind, make_key
 from recell.formats.errors import ClusterUnavailableError, SessionExpiredError
@@ -138,6 +139,33 @@ async def test_returning_replica_gets_the_use_times_of_blobs(has_log, absence, m
             report = await user.collect_garbage(14 * DAY)
         await user.verify_contents(*used)
         assert report.live_blobs == 2 * len(used)
+
+
+@simulated
+async def test_returning_primary_keeps_blobs_whose_use_times_it_has_yet_to_receive(monkeypatch):
+    async def recover_only_records(self, index, kind, version, recover_partition=Backfill._recover_partition):
+        if kind == StreamKind.BLOBS:
+            raise ClusterUnavailableError("the backfill of blobs is delayed")
+        await recover_partition(self, index, kind, version)
+
+    async with create_gc_cluster() as cluster:
+        user = await SimulatedUser.connect(cluster)
+        used, _ = [[await user.put_result(start + value) for value in range(20)] for start in (0, 100)]
+        await asyncio.sleep(5)
+        with monkeypatch.context() as patch:
+            patch.setattr(Backfill, "_recover_partition", recover_only_records)
+            cluster.clock_offset += 10 * DAY
+            cluster.nodes["store-1"].crash()
+            await asyncio.sleep(10)
+            assert await find_missing_contents(user.store, used) == []
+            cluster.nodes["store-1"].start()
+            await asyncio.sleep(10)
+            assert cluster.placement.select_primary_indexes("store-1")
+            cluster.clock_offset += 10 * DAY
+            assert (await user.collect_garbage(14 * DAY)).reclaimed_blobs
+        await cluster.recover()
+        await user.verify_contents(*used)
+        assert (await user.collect_garbage(14 * DAY)).live_blobs == 2 * len(used)
 
 
 @simulated

@@ -257,6 +257,10 @@ class StoreService:
         """Rewrite the records on every replica, for the `keys` in this node's clean primary partitions."""
         await self._primary.touch_records(keys)
 
+    async def fetch_missed_use_times(self, digests: Sequence[Digest]) -> list[dict[Digest, int]]:
+        """Return the backups' last-use times, where the backfill has yet to bring them to this node."""
+        return await self._reconciler.fetch_missed_use_times(digests)
+
     async def record_losses(self, digests: Sequence[Digest]) -> None:
         """Add to the change logs that no replica has `digests`."""
         await self._primary.record_losses(digests)

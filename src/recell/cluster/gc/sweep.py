@@ -33,11 +33,16 @@ class Sweeper:
         """The entries that survive without a mark are roots for the later phases."""
         traversal, index = self._traversal, self._partition.index
         for row_id, names in traversal.inventory.iterate_due_rows(index, category, self._cutoff):
+            missed_times = (
+                await self._store.fetch_missed_use_times(names) if category is Category.BLOBS else []
+            )
             await traversal.store.storage.prefetch_rows(names)
             traversal.check_partition(self._partition)
             traversal.counts[EXAMINED_OBJECTS] += len(names)
             due_times, variant_times = self._find_marks(category, names)
             use_times = self._engine.get_use_times([name for name in names if name not in due_times])
+            for times in missed_times:
+                use_times = {name: max(time, times.get(name, 0)) for name, time in use_times.items()}
             unused = self._select_garbage(use_times)
             survivors = [name for name in use_times if name not in unused]
             due_times |= {name: self._compute_due_time(use_times[name]) for name in survivors}

@@ -100,12 +100,7 @@ class Reconciler:
         """Give all replicas of each blob the latest of their use times, since GC asks only the primary."""
         await self._storage.prefetch_rows(digests)
         for group in self._group_names(digests):
-            request = ReadRequest(group.version, group.names)
-            responses = await run_concurrently(
-                self._peers.call(node_id, messages.READ_USE_TIMES, request)
-                for node_id in group.partition.backups
-            )
-            self._tracker.check_primary(group.indexes, group.version)
+            responses = await self._read_backup_use_times(group)
             copies = [self._engine.get_use_times(group.names), *responses]
             times = {name: [copy[name] for copy in copies if name in copy] for name in group.names}
             latest_times = {
@@ -115,6 +110,15 @@ class Reconciler:
             }
             if latest_times:
                 self._replicator.raise_use_times(latest_times)
+
+    async def fetch_missed_use_times(self, digests: Sequence[Digest]) -> list[dict[Digest, int]]:
+        """Return each backup's use times in the partitions whose uses this node may have missed."""
+        return [
+            use_times
+            for group in self._group_names(digests)
+            if not group.indexes <= self._tracker.complete_indexes
+            for use_times in await self._read_backup_use_times(group)
+        ]
 
     async def fetch_blobs(
         self, digests: Sequence[Digest], *, reads_evicted: bool
@@ -140,6 +144,14 @@ class Reconciler:
                         self._replicator.check_node_space(self._tracker.node_id, REPAIR_RESERVE_FRACTION)
                         self._engine.move_blobs([blob])
                         return
+
+    async def _read_backup_use_times(self, group: _Group) -> list[dict[Digest, int]]:
+        request = ReadRequest(group.version, group.names)
+        responses = await run_concurrently(
+            self._peers.call(node_id, messages.READ_USE_TIMES, request) for node_id in group.partition.backups
+        )
+        self._tracker.check_primary(group.indexes, group.version)
+        return responses
 
     async def _fetch_blob_group(self, group: _Group, reads_evicted: bool) -> dict[Digest, Blob | None]:
         found: dict[Digest, Blob | None] = {}

@@ -2,14 +2,17 @@
 
 import asyncio
 import random
+from types import SimpleNamespace
 
 import pytest
 
 from recell.cluster.gc import guard
 from recell.cluster.gc.guard import GcGuard, GcState, StampCoverage
 from recell.cluster.gc.stamp_slots import StampSlots
+from recell.cluster.gc.stamp_transfer import PENDING_TRANSFERS_METRIC, StampTransfer
 from recell.formats.entry import EntryKind
 from recell.formats.errors import ClusterUnavailableError
+from recell.server import administration
 from tests.gc.test_degraded_cluster import restart_repeatedly
 from tests.gc.test_random_faults import SEED_COUNT
 from tests.support.gc_simulation import SimulatedUser, create_gc_cluster
@@ -78,6 +81,34 @@ async def test_session_from_before_a_failover_protects_only_what_it_used(
         await change_nodes(cluster)
         assert (await admin.collect_garbage()).reclaimed_entries == len(OLD_TASKS) - len(REUSED_TASKS)
         await verify_tasks(admin, entries)
+
+
+@simulated
+async def test_returning_node_reports_its_pending_stamp_transfers(monkeypatch):
+    def refuse_request(*_):
+        raise ClusterUnavailableError("the transfer is delayed")
+
+    async with create_gc_cluster() as cluster:
+        await start_long_run(cluster)
+        node = cluster.nodes["store-1"]
+        with monkeypatch.context() as patch:
+            patch.setattr(GcGuard, "read_stamps", refuse_request)
+            node.crash()
+            await cluster.recover()
+            transfer = StampTransfer(node.store)
+            assert transfer.get_metrics()[PENDING_TRANSFERS_METRIC]
+        await asyncio.sleep(10)
+        assert not transfer.get_metrics()[PENDING_TRANSFERS_METRIC]
+
+
+def test_restart_waits_until_no_node_has_a_pending_stamp_transfer(monkeypatch):
+    def list_statuses(*_):
+        return [[SimpleNamespace(metrics={PENDING_TRANSFERS_METRIC: count})] for count in next(counts)]
+
+    counts = iter([(0, 2), (1, 0), (0, 0)])
+    monkeypatch.setattr(administration, "call_all_stores", list_statuses)
+    administration.wait_for_stamp_transfers(None)
+    assert next(counts, None) is None
 
 
 @pytest.mark.xfail(reason="stamps are only in the replicas' memory", raises=AssertionError, strict=True)

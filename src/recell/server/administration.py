@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 
 from recell.cluster.config import ClusterConfig
 from recell.cluster.gc.client import COLLECTOR_NAME
+from recell.cluster.gc.stamp_transfer import PENDING_TRANSFERS_METRIC
 from recell.cluster.placement import Partition
 from recell.cluster.replication.planner import plan_member_change
 from recell.cluster.store_client import StoreClient
@@ -21,6 +22,7 @@ SAVE_BACKUP = Method("catalog.save_backup", None, None)
 
 _TIMEOUT = 10.0
 _BACKUP_TIMEOUT = 600.0
+_STAMP_TRANSFER_TIMEOUT = 120.0
 _POLL_INTERVAL = 0.2
 _REPORT_INTERVAL = 10.0
 
@@ -40,6 +42,21 @@ def call_all_stores(
     if not responses and isinstance(results[0], BaseException):
         raise results[0]
     return responses
+
+
+def wait_for_stamp_transfers(config: ClusterConfig) -> None:
+    """Wait until every replica has copied GC's stamps, so that they outlive the next store node to stop.
+
+    A timeout is no error, because the loss of stamps only delays deletions until the open sessions end.
+    """
+    deadline = time.monotonic() + _STAMP_TRANSFER_TIMEOUT
+    with contextlib.suppress(ClusterUnavailableError):
+        while time.monotonic() < deadline and any(
+            status.metrics.get(PENDING_TRANSFERS_METRIC)
+            for statuses in call_all_stores(config, LIST_STATUSES, None)
+            for status in statuses
+        ):
+            time.sleep(_POLL_INTERVAL)
 
 
 async def wait_for_recovery(

@@ -27,6 +27,7 @@ from recell.server.administration import (
     remove_awaited_store,
     remove_store,
     wait_for_recovery,
+    wait_for_stamp_transfers,
 )
 from recell.server.cluster_status import fetch_cluster_status
 from recell.server.etcd_member import is_member_healthy
@@ -83,6 +84,7 @@ def restart_cluster(
     check_fixed_settings(config, call_all_stores(config, GET_PLACEMENT, None)[0])
     for group in filter(None, groups):
         if "store" in group[0].roles:
+            wait_for_stamp_transfers(config)
             asyncio.run(wait_for_recovery(config, report, timeout))
         _control_groups(directory, config, "stop", [group])
         _control_groups(directory, config, "start", [group])

@@ -13,6 +13,7 @@ from recell.rpc.connection import Connection
 from recell.rpc.handlers import HandlerTable
 
 RETRY_DELAY = 0.5
+PENDING_TRANSFERS_METRIC = "store_pending_stamp_transfers"
 
 
 class StampTransfer:
@@ -26,7 +27,16 @@ class StampTransfer:
     def register(self, server: HandlerTable) -> None:
         server.register(READ_STAMPS, self._read_stamps, PEER_ROLES)
 
+    def get_metrics(self) -> dict[str, float]:
+        store = self._store
+        pending_count = sum(
+            not coverage.is_transferred and store.node_id in store.placement.partitions[index].replicas
+            for index, coverage in store.guard.coverages.items()
+        )
+        return {PENDING_TRANSFERS_METRIC: pending_count}
+
     async def run(self) -> None:
+        self._has_new_placement.set()
         while True:
             await self._has_new_placement.wait()
             self._has_new_placement.clear()

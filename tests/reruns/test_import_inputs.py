@@ -107,3 +107,29 @@ def test_colleague_with_another_home_directory_reuses_the_work_until_it_configur
     assert colleague.run(cells).executed == []
     (home / ".sensors.toml").touch()
     assert colleague.run(cells).texts[1] == "20\n"
+
+
+@pytest.mark.parametrize("is_exported", [False, True])
+def test_only_the_value_of_a_variable_that_the_importing_cell_set_counts(project, is_exported):
+    install_module(project, "int(os.environ['FACTOR'])", is_local=True)
+    if is_exported:
+        project.environment["FACTOR"] = "1"
+    setup = "import os\nos.environ['FACTOR'] = '{}'\nimport sensors\nos.environ['FACTOR'] = '7'\nlimit = {}"
+    cells = [setup.format(1, 30), USES["cell"].format(10)]
+    project.run(cells)
+    cells[0] = setup.format(1, 35)
+    assert project.run(cells).executed == [1]
+    cells[0] = setup.format(2, 35)
+    assert project.run(cells).texts[1] == "20\n"
+
+
+def test_tasks_from_other_directories_keep_the_fork_server(project):
+    install_module(project, "os.getcwd()")
+    sites, server_ids = [project, project.copy_for_colleague()], []
+    for index, site in enumerate(sites * 2):
+        function = f"lambda: (sensors.calibrate(1), os.getppid(), {index})"
+        cells = ["import os, recell, sensors", f"print(*recell.task({function}).submit().result())"]
+        directory, server_id, _ = site.run(cells).texts[1].split()
+        assert directory == str(site.directory)
+        server_ids.append(server_id)
+    assert len(set(server_ids)) == 1

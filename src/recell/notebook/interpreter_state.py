@@ -13,6 +13,7 @@ from typing import Any, Protocol
 from recell.fingerprint.modules import is_user_module
 from recell.fingerprint.variables import set_variable_resolver
 from recell.formats.content import ContentStore
+from recell.formats.digest import hash_parts
 from recell.formats.errors import SerializationError
 from recell.formats.module_names import get_package
 from recell.formats.stopwatch import preparation_time
@@ -56,7 +57,7 @@ from recell.notebook.variables.bytecode import find_code_names
 from recell.notebook.variables.lazy_arrays import LazyArrayMonitor, fill_cache, is_filled
 from recell.notebook.variables.live_variables import GroupValues, LiveVariables
 from recell.notebook.variables.value_description import search_references
-from recell.tracing.environment.variables import is_session_variable
+from recell.tracing.environment.variables import copy_environ, is_session_variable
 from recell.tracing.hooks.audit_events import set_audit_handler
 from recell.tracing.hooks.callers import is_library_import, is_user_call
 from recell.tracing.hooks.patching import Function, wrap_function, wrap_permanently
@@ -119,6 +120,7 @@ class InterpreterState:
             directory,
             lambda: self.process_settings.describe_search_path(),
             self._load_module_holders,
+            self._hash_assigned_variables,
         )
         self.library_options = LibraryOptions(shell.namespace.globals)
         self._random_states = create_random_states()
@@ -303,6 +305,12 @@ class InterpreterState:
         except ReplayError as error:
             self._prepared_origins.add(origin)
             self.replayer.reject_imports(origin, error.reason, modules.loaded_names[earlier_count:])
+
+    def _hash_assigned_variables(self) -> list[bytes]:
+        environ = copy_environ()
+        return [
+            hash_parts(repr((name, environ.get(name))).encode()) for name in sorted(self.assigned_environment)
+        ]
 
     def _load_module_holders(self, module_name: str) -> None:
         if type(tracker := self.shell.namespace.listener) is AccessTracker and not self.variables.is_replay:

@@ -20,7 +20,7 @@ from recell.execution.task_context import set_running_call, set_task_depth
 from recell.fingerprint.modules import is_user_module
 from recell.formats.content import Content, missing_content_finders
 from recell.formats.errors import CorruptDataError
-from recell.tracing.hooks.import_files import list_reconfigured_packages
+from recell.tracing.hooks.import_files import list_outdated_preloads, list_reconfigured_packages
 from recell.tracing.scope import suspend_tracing
 from recell.tracing.seccomp.launcher import Supervisor
 
@@ -55,7 +55,8 @@ def serve_batches(
             runner.is_reusable &= not threaded_packages
         else:
             runner.enter_directory()
-        if packages := list_reconfigured_packages():
+        if list_reconfigured_packages():
+            packages = list_outdated_preloads() - threaded_packages
             runner.foreign_patches, runner.is_reusable = [*runner.foreign_patches, *sorted(packages)], False
         set_task_depth(batch.depth, batch.source)
         inputs = BatchInputs(runner.group, batch, store)

@@ -179,11 +179,8 @@ class CellLibraries:
             inputs |= observations.get(name, set())
             if parts := [
                 *[compute_variant(sorted(inputs))] * bool(inputs),
-                *(
-                    identity()
-                    if name in log.output_importers or self._interpreter.assigned_environment
-                    else ()
-                ),
+                *(item for load in modules.loads if load.name == name for item in load.assigned_variables),
+                *(identity() if name in log.output_importers else ()),
             ]:
                 settings[get_input_setting(name)] = hash_parts(*parts)
         names = (self._state.settings | settings).keys() & map(get_input_setting, self.local_modules)

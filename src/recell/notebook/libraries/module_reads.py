@@ -14,11 +14,15 @@ _UNCHANGED_SEARCH_PATH = "[]"
 
 
 class ModuleLoad(NamedTuple):
-    """An import of `name` found the file `path`. `search_path` is `describe_search_path()` at that time."""
+    """An import of `name` found the file `path`. `search_path` is `describe_search_path()` at that time.
+
+    `assigned_variables` has the state of each environment variable that its cell had set or deleted by then.
+    """
 
     name: str
     path: str
     search_path: str
+    assigned_variables: list[bytes]
 
 
 class ModuleReads:
@@ -36,7 +40,7 @@ class ModuleReads:
     def list_read_names(self, module_names: Iterable[str]) -> set[str]:
         """Return the reads for the cell's loads, and for the other `module_names` that it could import."""
         read_names = set()
-        for name, path, search_path in self._loads:
+        for name, path, search_path, _ in self._loads:
             search_path = self._select_search_path(name, path, self._convert_temporary_entries(search_path))
             self.import_paths.pop(name, None)
             if not self._is_found(name, path, self._final_search_path):

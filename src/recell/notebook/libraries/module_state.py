@@ -67,7 +67,9 @@ class ModuleState:
         directory: str,
         describe_search_path: Callable[[], str],
         load_holders: Callable[[str], None],
+        hash_assigned_variables: Callable[[], list[bytes]],
     ) -> None:
+        self._hash_assigned_variables = hash_assigned_variables
         self._describe_search_path, self._load_holders = describe_search_path, load_holders
         self._modules: dict[str, ModuleType | None] = {}
         self.loads: list[ModuleLoad] = []
@@ -244,7 +246,9 @@ class ModuleState:
             finally:
                 replace_modules(displaced)
         self._modules[name] = module
-        self.loads.append(ModuleLoad(name, path, self._describe_search_path()))
+        self.loads.append(
+            ModuleLoad(name, path, self._describe_search_path(), self._hash_assigned_variables())
+        )
 
     def _handle_load(self, name: str, source: bytes, is_reload: bool) -> None:
         if b"__file__" in source:

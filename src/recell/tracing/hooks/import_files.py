@@ -60,6 +60,8 @@ class Access(NamedTuple):
 import_files: dict[Access, object] = {}
 # For the accesses that a new fork server might not repeat either, the packages whose imports led to them.
 _importers: dict[Access, set[str]] = {}
+# Those of `import_files` that a task of this process made. Its fork server has not loaded these packages.
+_task_accesses: set[Access] = set()
 _pending_accesses: set[Access] = set()
 _written_paths: set[str] = set()
 _import_depth = 0
@@ -133,9 +135,14 @@ def list_reconfigured_packages() -> set[str]:
     return {access.package for access in import_files if _has_changed(access)}
 
 
+def list_outdated_preloads() -> set[str]:
+    """Return those of `list_reconfigured_packages` that the fork server imported."""
+    return {access.package for access in import_files.keys() - _task_accesses if _has_changed(access)}
+
+
 def list_directory_dependents() -> set[str]:
-    """Return the packages whose import would find something else in the working directory or a listed one."""
-    accesses = filter(_has_changed, _importers.keys() & import_files.keys())
+    """Return the preloaded packages that would find other files in the working directory or a listed one."""
+    accesses = filter(_has_changed, (_importers.keys() & import_files.keys()) - _task_accesses)
     return set[str]().union(*(_importers[access] for access in accesses))
 
 
@@ -171,6 +178,8 @@ def _record_access(path: Any, kind: NoteKind, is_write: bool = False) -> None:
         return
     if (access := Access(packages[0], path, kind)) not in _pending_accesses:
         _pending_accesses.add(access)
+        if state.staging_directory and access not in import_files:
+            _task_accesses.add(access)
         version = import_files.setdefault(access, _read_version(path, kind))
         # A directory such as /tmp may change between any import and the next task.
         if is_relative or (kind == NoteKind.GLOB and not is_user_file):

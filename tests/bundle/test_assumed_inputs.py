@@ -9,6 +9,7 @@ import pytest
 
 from tests.support.bundles import start_saving_kernel
 from tests.support.kernels import start_kernel
+from tests.support.scenarios.environment_changes import install_distribution
 
 ABSENT_INPUT = "an input of the imported notebook"
 
@@ -337,3 +338,30 @@ def test_edit_that_uses_rasterio_needs_no_raster_of_an_earlier_cell(author, part
     author.run([reader, source.format(10)])
     share_notebook(author, partner)
     assert partner.run([reader, source.format(5)]).texts[-1] == "EPSG:4326 1\n"
+
+
+@pytest.mark.parametrize("has_configuration", [False, True])
+def test_home_directory_of_a_library_is_missed_only_if_its_import_used_a_file(
+    author, partner, tmp_path, has_configuration
+):
+    source = (
+        "import os\ndirectory = os.path.expanduser('~/.sensors')\n"
+        "IS_CONFIGURED = os.path.isdir(directory) and os.path.exists(directory + '/config')"
+    )
+    (tmp_path / "site-packages").mkdir()
+    install_distribution(tmp_path / "site-packages", "sensors", "1.0", source)
+    for site, user in ((author, "author-user"), (partner, "partner-user")):
+        (tmp_path / user).mkdir()
+        site.environment |= {"HOME": str(tmp_path / user), "PYTHONPATH": str(tmp_path / "site-packages")}
+    (tmp_path / "author-user/.sensors").mkdir()
+    if has_configuration:
+        (tmp_path / "author-user/.sensors/config").touch()
+    author.run(["import sensors\nprint(sensors.IS_CONFIGURED, 1)"])
+    share_notebook(author, partner)
+    result = partner.run(
+        ["import sensors\nprint(sensors.IS_CONFIGURED, 2)"], exit_code=int(has_configuration)
+    )
+    if has_configuration:
+        assert ABSENT_INPUT in result.process.stderr
+    else:
+        assert result.texts == ["False 2\n"]

@@ -16,6 +16,7 @@ from recell.client.failed_searches import iterate_failed_searches
 from recell.client.task_log import TaskLog
 from recell.execution.force_ids import export_force_id_path, share_force_id
 from recell.execution.subprocess_tasks import export_parent_work, take_reports
+from recell.fingerprint.modules import is_local_module
 from recell.formats.content import NO_CONTENT, Content, Payload
 from recell.formats.cyclic_gc import pause_cyclic_gc
 from recell.formats.entry import Entry
@@ -345,7 +346,13 @@ class CellRecorder:
 
     def _list_searches(self, cell: RunningCell, log: AccessLog) -> list[Observation]:
         """Return what the stopped `cell` looked for, also through its failed tasks and earlier imports."""
-        searches = [*log.inputs, *list_failed_requests(log), *iterate_failed_searches(cell.tasks.batches)]
+        # No bundle can provide the author's configuration directory of a library, such as ~/.astropy/config.
+        ignored_paths = self._session.file_view.assumptions.select_unused_home_directories(
+            (path for name, paths in log.import_paths.items() if not is_local_module(name) for path in paths),
+            PathMapper(cell.view),
+        )
+        searches = [item for item in log.inputs if item.subject not in ignored_paths]
+        searches += [*list_failed_requests(log), *iterate_failed_searches(cell.tasks.batches)]
         records = (
             step.cell.record for step in self._sequence.steps if step.cell.record.code == cell.source.digest
         )

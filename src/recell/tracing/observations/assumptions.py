@@ -24,6 +24,7 @@ from recell.tracing.environment.variables import withheld_variables
 from recell.tracing.files.checks import UNAVAILABLE
 from recell.tracing.files.states import (
     ABSENT,
+    DIRECTORY,
     get_status,
     hash_file_content,
     hash_listing,
@@ -31,6 +32,7 @@ from recell.tracing.files.states import (
     select_listed_names,
 )
 from recell.tracing.locations.paths import (
+    HOME_ROOT,
     MODULE_SEARCH_PATTERNS,
     NOTEBOOK_ROOT,
     PathMapper,
@@ -197,6 +199,17 @@ class Assumptions:
         subjects = (subject for kind, subject in self._states if kind is ObservationKind.FILE)
         with suspend_tracing():
             return not all(os.path.exists(mapper.to_path(subject) or "") for subject in subjects)
+
+    def select_unused_home_directories(self, paths: Iterable[str], mapper: PathMapper) -> set[str]:
+        """Return the `paths` that were hidden directories in the author's HOME, with no entry in use."""
+        return {
+            path
+            for path in paths
+            if (subject := mapper.to_subject(path, HOME_ROOT)).startswith(f"{HOME_ROOT}/.")
+            and not subject.startswith(f"{HOME_ROOT}/../")
+            and set(self._states.get((ObservationKind.PROBE, subject), ())) == {DIRECTORY}
+            and not any(item.startswith(f"{subject}/") for _, item in self._states)
+        }
 
     def list_url_observations(self) -> list[Observation]:
         return [Observation(*key, states[0]) for key, states in self._states.items() if key[0] in URL_KINDS]

@@ -9,11 +9,11 @@ import socket
 import subprocess
 import sys
 from collections.abc import Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 
 from recell.execution.child import channel
+from recell.formats.thread_pool import BestEffortThreadPool
 
 # Each slot is one core, so numerical libraries default to one thread.
 THREAD_VARIABLES = (
@@ -47,7 +47,7 @@ class ForkClient:
         self._loop = asyncio.get_running_loop()
         self._process_numbers = itertools.count()
         self._exits: dict[int, asyncio.Future[channel.Exited]] = {}
-        self._sender = ThreadPoolExecutor(1, "fork-client")
+        self._sender = BestEffortThreadPool(1, "fork-client")
         self._connection, remote = socket.socketpair()
         arguments = [str(remote.fileno()), str(supervisor_count), scratch_directory, *hidden_distributions]
         with remote:

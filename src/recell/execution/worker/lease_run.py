@@ -345,8 +345,10 @@ class LeaseRun:
         while self._lease.calls and (start_time is None or self._loop.time() < start_time + time_limit):
             try:
                 process = processes.acquire_process(group.id, group.definition, self._devices)
-            except BlockingIOError:  # A new fork server could not start.
-                if not await self._wait_for_resources(start_deadline):
+            except (BlockingIOError, RuntimeError) as error:  # From a new fork server, or its thread.
+                if not (
+                    channel.is_resource_shortage(error) and await self._wait_for_resources(start_deadline)
+                ):
                     raise
                 continue
             process.fork_client.use_count += 1

@@ -12,7 +12,7 @@ After that the attempt counts as a crash, with a message that names the limit, b
 One of 15 runs then still had one failed task, whose message was not kept; 20 further runs had none. By reading, the worker's thread pools raised an error
 when they could not grow, which failed the task whose result was being saved. They now leave the work to their existing threads.
 The independent test of this change confirmed that cause, with tasks that write files and 0 to 4 free processes. Without the pools' fix, 1 of 3 runs
-had one task fail with "can't start new thread" from the result writer's pool. With it, none of 4 did, nor did 6 runs with a fluctuating number of free processes.
+had one task fail with "can't start new thread" from the result writer's pool. With it, none of 3 did, nor did 7 runs whose tasks wrote no files.
 
 That test also found that a task failed if it needed a new fork server while exactly one process was free. The server took it, and the thread that sends
 its requests could not start. That thread now starts first, and the task waits if either fails.

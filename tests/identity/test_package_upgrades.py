@@ -92,6 +92,18 @@ def test_other_environment_on_the_search_path_can_be_exchanged(tmp_path, cluster
         assert project.run(cells).texts[2] == f"{version}\n"
 
 
+def test_equal_environment_at_another_path_reruns_no_use_of_its_package(tmp_path, cluster):
+    """pip writes the interpreter's path into a script, whose digest is in RECORD."""
+    project = Project(tmp_path)
+    for user in ("author", "colleague"):
+        install_library(directory := tmp_path / user / "site-packages", "heat", "1.0", "LIMIT = 1")
+        record = f"../../../bin/heat,sha256={user},9\nheat.py,sha256=0,9\n"
+        write_files(directory, {"heat-1.0.dist-info/RECORD": record})
+        cells = [f"import sys; sys.path.append({str(directory)!r})", "import heat", "print(heat.LIMIT)"]
+        result = project.run(cells)
+    assert 3 not in result.executed
+
+
 def test_data_file_that_native_code_or_a_program_opens_counts_by_its_package(
     tmp_path, site_directory, cluster
 ):

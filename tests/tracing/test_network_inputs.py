@@ -163,6 +163,8 @@ def test_time_of_an_s3_object_is_an_input_of_the_calls_that_return_it(s3_environ
     s3.pipe_file(path, b"1")
     process.execute(f"import fsspec; s3 = fsspec.filesystem('s3', **{options!r}); prefix = {prefix!r}")
     process.execute(f"path = {path!r}")
+    process.execute("import pyarrow.fs as fs; arrow = fs.PyFileSystem(fs.FSSpecHandler(s3))")
+    arrow_calls = ["arrow.get_file_info(path)", "arrow.get_file_info(fs.FileSelector(prefix))[0]"]
     detail_calls = [
         *(
             "modified(path)",
@@ -179,6 +181,8 @@ def test_time_of_an_s3_object_is_an_input_of_the_calls_that_return_it(s3_environ
         *("ls(prefix)", "find(prefix)", "glob(prefix + '/*')"),
     ]
     executions = {call: process.execute(f"s3.{call}") for call in detail_calls + other_calls}
+    executions |= {call: process.execute(f"result = {call}.mtime") for call in arrow_calls}
+    assert [executions[call].result for call in arrow_calls] == [None, None]
     assert [call for call, item in executions.items() if item.describe_changes()] == []
     initial_time = s3.modified(path)
 
@@ -188,6 +192,8 @@ def test_time_of_an_s3_object_is_an_input_of_the_calls_that_return_it(s3_environ
 
     wait_until(upload_again)
     assert [call for call, item in executions.items() if item.describe_changes()] == detail_calls
+    s3.pipe_file(path, b"12")
+    assert all(executions[call].describe_changes() for call in arrow_calls)
 
 
 @pytest.mark.parametrize(

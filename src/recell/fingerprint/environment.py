@@ -179,9 +179,14 @@ def get_version(distribution_name: str) -> str | None:
         distribution, "INSTALLER"
     ):
         return distribution.version
-    lines = _read_metadata(distribution, "RECORD").splitlines()
-    content_lines = sorted(itertools.filterfalse(_SITE_SPECIFIC_RECORD.match, lines))
-    return f"{distribution.version} (build {hash_parts(*map(str.encode, content_lines)).hex()[:12]})"
+    build_digest = hash_record(_read_metadata(distribution, "RECORD"))
+    return f"{distribution.version} (build {build_digest.hex()[:12]})"
+
+
+def hash_record(text: str) -> bytes:
+    """Return a digest of the RECORD `text` that is equal for all installations of one build."""
+    lines = sorted(itertools.filterfalse(_SITE_SPECIFIC_RECORD.match, text.splitlines()))
+    return hash_parts(*map(str.encode, lines))
 
 
 def get_metadata_directory(distribution_name: str) -> str:

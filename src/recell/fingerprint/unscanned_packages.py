@@ -12,11 +12,13 @@ from recell.fingerprint.environment import (
     find_entries,
     get_library_directories,
     hash_files,
+    hash_record,
     list_directory,
     list_entry_files,
     normalize_name,
 )
 from recell.formats.digest import hash_parts
+from recell.formats.untraced_files import read_directly
 
 
 def is_unscanned(package: str) -> bool:
@@ -33,7 +35,8 @@ def hash_unscanned_package(package: str) -> bytes:
             package
         )
         if is_own and os.path.isfile(record_path := f"{directory}/{name}/RECORD"):
-            return hash_parts(name.encode(), hash_files([record_path]))
+            record = read_directly(os.path.abspath(record_path)).decode(errors="replace")
+            return hash_parts(name.encode(), hash_record(record))
     return hash_files(list_entry_files(entries))
 
 

@@ -86,6 +86,8 @@ def install_network_hooks() -> None:
     wrap_function("aiohttp.client", "ClientSession._request", _send_aiohttp_request)
     install_s3_write_hooks(_record_version)
     wrap_function("fsspec.asyn", "sync", _run_blocking_call)
+    for name in ("get_file_info", "get_file_info_selector"):
+        wrap_function("pyarrow.fs", f"FSSpecHandler.{name}", _get_arrow_file_info)
     wrap_function("s3fs.core", "S3FileSystem._call_s3", _check_s3_reply)
     call_after_import("s3fs.core", _observe_file_details)
     for module_name, class_name in _FILE_SYSTEMS:
@@ -252,13 +254,19 @@ def _list_extents(method_name: str, arguments: dict[str, Any]) -> list[str]:
 
 def _run_blocking_call(original: Function, loop: Any, func: Any, *args: Any, **kwargs: Any) -> Any:
     """The coroutine `func` runs on another thread, in a copy of this context."""
-    discards_details = (
+    discards_details = _discards_details.get() or (
         getattr(func, "__module__", None) in ("fsspec.asyn", "s3fs.core")
         and func.__name__ not in (*_DETAIL_METHODS, "_checksum")
         and not kwargs.get("detail")
     )
     with use_value(_discards_details, discards_details):
         return original(loop, func, *args, **kwargs)
+
+
+def _get_arrow_file_info(original: Function, *args: Any, **kwargs: Any) -> Any:
+    """pyarrow keeps only the type, the size and the field "mtime", which s3fs lacks."""
+    with use_value(_discards_details, True):
+        return original(*args, **kwargs)
 
 
 def _observe_file_details(module: ModuleType) -> None:

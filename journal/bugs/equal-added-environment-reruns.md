@@ -7,3 +7,8 @@
 **Fix.** The lines that differ between installations are left out, by the function that identifies a build.
 
 **Test.** `test_equal_environment_at_another_path_reruns_no_use_of_its_package` in `tests/identity/test_package_upgrades.py`.
+
+**A neighbour.** Even an unchanged second run executed these cells, with the reason "module heat installed", unless a server had preloaded the libraries.
+The library directories were cached at their first use. In a run that restored the cell which extends `sys.path`, that came later than in the run that executed it,
+so the added directory was scanned in one run only. They are now cached before the first cell is restored.
+`test_upgrade_is_noticed_in_each_kind_of_installation` failed for this in every run without such a server.

@@ -327,6 +327,7 @@ def follow_installations() -> None:
 
     An imported distribution that was replaced gets a version of its own, because its modules may be mixed.
     """
+    get_library_directories()  # Cache them before a restored cell can extend `sys.path`.
     if not _scanned_modification_times or _scanned_modification_times == read_modification_times():
         return
     previous = {name: (get_version(name), get_packages(name)) for name in _scan_distributions()}

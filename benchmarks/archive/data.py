@@ -79,7 +79,7 @@ class Archive:
 
     def reserve_threshold(self) -> float:
         """Return a threshold that no run on any machine has used with this archive."""
-        for index in random.sample(range(len(THRESHOLDS)), len(THRESHOLDS)):
+        for index in random.Random().sample(range(len(THRESHOLDS)), len(THRESHOLDS)):
             with contextlib.suppress(FileExistsError):
                 (self.directory / "thresholds" / str(index)).mkdir(parents=True)
                 return float(THRESHOLDS[index])

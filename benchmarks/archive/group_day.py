@@ -51,9 +51,10 @@ def generate_pauses(options: argparse.Namespace) -> Iterator[float]:
         yield pause
 
 
-def run_user(archive: Archive, cluster_file: Path, pauses: Iterator[float]) -> None:
+def run_user(archive: Archive, cluster_file: Path, pauses: Iterator[float], seed: int) -> None:
     """Start an edit after each of `pauses`. Every started edit finishes, so that no slow one is dropped."""
     os.setsid()  # As in a terminal, the user's preload servers belong to this session.
+    random.seed(f"{seed} {cluster_file.stem}")
     interfaces = itertools.cycle(random.sample(INTERFACES, len(INTERFACES)))
     for interface, pause in zip(interfaces, pauses, strict=False):
         time.sleep(pause)
@@ -86,7 +87,9 @@ def run_users(options: argparse.Namespace) -> None:
             sys.exit(f"Another command is running the edits of the user {path.stem}")
     users = [
         _context.Process(
-            target=run_user, args=(archive, path.absolute(), generate_pauses(options)), daemon=True
+            target=run_user,
+            args=(archive, path.absolute(), generate_pauses(options), options.seed),
+            daemon=True,
         )
         for path in options.cluster_files
     ]
@@ -131,6 +134,9 @@ if __name__ == "__main__":
     edit_parser.add_argument("--duration", type=float, default=300, help="seconds during which edits start")
     edit_parser.add_argument("--pause", type=float, default=10, help="mean seconds before each edit")
     edit_parser.add_argument("--burst", action="store_true", help="each user edits once within --duration")
+    edit_parser.add_argument(
+        "--seed", type=int, default=random.randrange(2**32), help="of the pauses and the selected members"
+    )
     edit_parser.set_defaults(function=run_users)
     summary_parser = commands.add_parser("summarize")
     summary_parser.add_argument("outputs", type=Path, nargs="+")

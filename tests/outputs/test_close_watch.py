@@ -3,6 +3,7 @@
 import ctypes
 import errno
 import fcntl
+import os
 
 import pytest
 
@@ -63,6 +64,35 @@ def test_reader_that_outlasts_the_writer_is_no_conflict(tmp_path, is_reader_clos
         overwritten_paths, versions = watch.close()
     assert not overwritten_paths
     assert list(versions) == [str(path)]
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+def test_file_is_not_read_while_the_cell_has_it_open(tmp_path, monkeypatch, is_new):
+    path, sampled_contents = tmp_path / "result.npy", []
+
+    def fetch_coarse_status(path, **options):
+        return os.stat_result(tuple(os.stat(path, **options)), {"st_ctime_ns": 0, "st_mtime_ns": 0})
+
+    def open_for_sample(_):
+        sampled_contents.append(path.read_bytes())
+        return path.open("rb")
+
+    monkeypatch.setattr(close_watch, "fetch_status", fetch_coarse_status)
+    monkeypatch.setattr(close_watch, "open_preserving_locks", open_for_sample)
+    if not is_new:
+        path.write_bytes(b"old")
+    watch = CloseWatch()
+    watch.add_open(str(path))
+    with path.open("wb", buffering=0) as file:
+        file.write(b"header")
+        path.chmod(0o600)
+        watch.add_open(str(path))
+        path.open("ab").close()
+        watch.add_read(str(path))
+        file.write(b" and data")
+    overwritten_paths, versions = watch.close()
+    assert sampled_contents == [b"old"] * (not is_new) + [b"header and data"]
+    assert (overwritten_paths, versions) == (set(), {str(path): [close_watch.read_version(str(path))]})
 
 
 def create_independent_watch():

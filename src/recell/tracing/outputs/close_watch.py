@@ -209,7 +209,8 @@ class CloseWatch:
             self._unwatch_file(path)
 
     def _handle_change(self, path: str, file: _File, mask: int) -> None:
-        version = read_version(path)
+        is_last_close = file.open_count == 1 and mask & _IN_CLOSE_WRITE
+        version = read_version(path, is_open=bool(file.open_count and not is_last_close))
         inode = version and version[0]
         # `version` may already be another process's. The order of events does not depend on that delay.
         if mask & (_IN_DELETE | _IN_MOVED_FROM) or (mask & _IN_MOVED_TO and not file.replaced_versions):
@@ -245,7 +246,8 @@ class CloseWatch:
         self._locks.release_lock(path)
 
     def _check_file(self, path: str) -> _Version:
-        version, file = read_version(path), self._files.get(path)
+        file = self._files.get(path)
+        version = read_version(path, is_open=bool(file and file.open_count))
         if file and file.versions and version not in file.versions:
             self._overwritten_paths.add(path)
         return version
@@ -383,13 +385,17 @@ def _request_lease(path: str) -> OSError | None:
     return None
 
 
-def read_version(path: str) -> _Version:
+def read_version(path: str, is_open: bool = False) -> _Version:
+    """A file that `is_open` for writing is not sampled.
+
+    On MooseFS, a read that races a write can leave zeros in this machine's page cache.
+    """
     try:
         status = fetch_status(path, follow_symlinks=False)
     except OSError:
         return None
     sample_digest = b""
-    if status.st_ctime_ns % 10**9 == 0 and stat.S_ISREG(status.st_mode):
+    if not is_open and status.st_ctime_ns % 10**9 == 0 and stat.S_ISREG(status.st_mode):
         with contextlib.suppress(OSError), open_preserving_locks(path) as file:
             head = file.read(SAMPLE_SIZE)
             file.seek(max(status.st_size - SAMPLE_SIZE, len(head)))

@@ -15,6 +15,7 @@ from recell.execution.protocol import (
     TaskResult,
 )
 from recell.execution.proxy import MAX_COMMIT_DELAY, MIN_COMMIT_DELAY
+from recell.execution.queue import dispatcher
 from recell.execution.queue.task_queue import MIN_PROXIED_WORKER_COUNT, PROXY_CHECK_INTERVAL, TaskQueue
 from recell.execution.submission import MAX_WINDOW_SIZE, Submission, Window, encode_group
 from recell.formats.blob import encode_blob
@@ -364,3 +365,28 @@ async def test_successful_call_appended_once_under_random_faults(seed):
     workload = ProxiedAppendingWorkload(seed, STORE_COUNT)
     await workload.run_under_random_faults(["alice"], WORKER_COUNT, TASK_COUNT)
     assert {workload.execution_counts[key] for key in workload.successful_keys} == {1}
+
+
+@pytest.mark.parametrize(("commit_duration", "is_moved"), [(0.0, True), (10.0, False)])
+@simulated
+async def test_tasks_of_a_late_holder_move_later_while_commits_are_slow(
+    commit_duration, is_moved, monkeypatch
+):
+    publish_results = proxy.publish_results
+
+    async def publish_slowly(*arguments):
+        await asyncio.sleep(commit_duration)
+        return await publish_results(*arguments)
+
+    monkeypatch.setattr(proxy, "publish_results", publish_slowly)
+    monkeypatch.setattr(dispatcher, "MIN_PROXIED_RESERVATION_DURATION", 1.5)
+    workload = ProxiedWorkload()
+    async with workload.cluster:
+        late_worker, *_ = await workload.start_workers()
+        workload.record_known_cost()
+        late_worker.pause()
+        await workload.submit_tasks("alice", TASK_COUNT)
+        await asyncio.sleep(2.0)
+        late_worker.resume()
+        await workload.wait_for_outcomes()
+        assert (workload.sum_metric("local_claims_total") < TASK_COUNT) == is_moved

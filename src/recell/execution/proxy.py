@@ -92,6 +92,7 @@ class Proxy:
         self._client = index.client
         self._reservations: dict[Connection, _Reservations] = {}
         self._open_commits: dict[int, _Commit] = {}  # By GC epoch.
+        self._write_start_times: list[float] = []  # Of the commits that wait for store nodes, oldest first.
 
     async def reserve_tasks(self, task_ids: list[TaskId], gc_epoch: int) -> protocol.ReserveResponse:
         conflicting_ids: list[TaskId] = []
@@ -152,6 +153,11 @@ class Proxy:
         commit.timer = loop.call_at(min(loop.time() + MIN_COMMIT_DELAY, deadline), commit.is_due.set)
         return (await commit.task)[start : start + len(completion.results)]
 
+    def get_commit_age(self) -> float:
+        """Return the seconds for which the oldest unfinished commit has waited for store nodes."""
+        now = asyncio.get_running_loop().time()
+        return now - min(self._write_start_times, default=now)
+
     def _is_full(self, commit: _Commit) -> bool:
         node_count = len(self._client.routes.addresses)
         return (
@@ -179,11 +185,15 @@ class Proxy:
             await commit.is_due.wait()
         commit.timer.cancel()
         del self._open_commits[gc_epoch]
-        with self._measure_round("blob"):
-            await self._client.put_blobs(commit.blobs, gc_epoch)
-        keys = [get_task_key(item.task_id) for item in commit.results]
-        with self._measure_round("entry"):
-            return await self._client.route_items(keys, commit.results, send_batch)
+        self._write_start_times.append(start_time := asyncio.get_running_loop().time())
+        try:
+            with self._measure_round("blob"):
+                await self._client.put_blobs(commit.blobs, gc_epoch)
+            keys = [get_task_key(item.task_id) for item in commit.results]
+            with self._measure_round("entry"):
+                return await self._client.route_items(keys, commit.results, send_batch)
+        finally:
+            self._write_start_times.remove(start_time)
 
     @contextlib.contextmanager
     def _measure_round(self, name: str) -> Iterator[None]:

@@ -127,6 +127,7 @@ class QueueService:
                     # The heartbeats of a connection that awaits its budget are not being read.
                     if record.silent_time and cast(Connection, record.peer).is_awaiting_budget:
                         self._queue.record_heartbeat(record.peer)
+                self._queue.dispatcher.commit_age = self._proxy.get_commit_age()
                 # Counting ticks instead of reading the clock keeps a pause of this node from expiring claims.
                 self._edit_queue().advance_time(TICK_INTERVAL)
                 if tick % _TICKS_PER_REPORT == 0:

@@ -61,6 +61,8 @@ PROXIED_RESERVATION_DURATION = 2.0
 # announcements. A holder that has not refused them gets this many seconds, and leases of this duration.
 MIN_PROXIED_RESERVATION_DURATION = 0.5
 MAX_PROXIED_LEASE_DURATION = 0.25
+# A commit that takes longer shows that store nodes are saturated, and that a transfer costs as much more.
+NORMAL_COMMIT_DURATION = 0.5
 # The inputs of calls with an affinity do not come from the store, and their size may be an overestimate.
 # An idle worker may take those that their holder has left for this many seconds.
 MAX_AFFINITY_WAIT = 10.0
@@ -89,6 +91,7 @@ class Dispatcher:
         self.costs = TaskCosts()
         self.races = Races(table, health, self.costs, outbox, counters)
         self.short_work = ShortWork(table.lanes, self.costs, self._get_slot_share)
+        self.commit_age = 0.0  # Seconds for which this proxy's oldest commit has waited for store nodes.
         self._table = table
         self._lanes = table.lanes
         self._workers = workers
@@ -255,6 +258,8 @@ class Dispatcher:
 
     def _update_reservations(self, lane: Lane, elapsed: float = 0.0) -> None:
         lane.lost_backlogs = [item for holder, item in lane.backlogs.items() if holder and holder.is_lost]
+        if lane.is_proxied:
+            elapsed /= max(self.commit_age / NORMAL_COMMIT_DURATION, 1.0)
         for backlog in lane.backlogs.values() if elapsed else ():
             if backlog.holder not in self._workers.unwoken_holders:
                 backlog.wait_time += elapsed

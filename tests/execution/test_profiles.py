@@ -105,7 +105,9 @@ def test_database_keeps_the_latest_runs_and_replaces_a_damaged_file(tmp_path):
     database.close()
 
 
-def test_profile_of_a_notebook_and_the_plan_of_its_edit(cluster, tmp_path):
+def test_profile_of_a_notebook_and_the_plan_of_its_edit(create_cluster, tmp_path, monkeypatch):
+    # A task's peak memory includes the libraries that the shared cluster has preloaded for earlier tests.
+    monkeypatch.setenv("RECELL_CLUSTER", str(create_cluster().cluster_file))
     project = Project(tmp_path)
     cells = [
         DEFINITIONS,

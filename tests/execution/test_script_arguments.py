@@ -64,3 +64,27 @@ def test_pool_depends_on_the_arguments_only_if_its_process_reads_them(cluster, t
     token, argument = project.run_python(path, "30").stdout.split()
     assert argument == "30"
     assert project.run_python(path, "35").stdout.split() == [token, "35"]
+
+
+def test_spawned_child_submits_a_task_of_its_main_module(cluster, tmp_path, request):
+    project = Project(tmp_path)
+    source = """import multiprocessing, recell
+def multiply(value, factor):
+    return factor * value
+@recell.task
+def double(value):
+    return COUNT("") and multiply(value, 2)
+def submit_task(value):
+    print(double.submit(value).result(), flush=True)
+if __name__ == "__main__":
+    submit_task(1)
+    process = multiprocessing.get_context("spawn").Process(target=submit_task, args=[2])
+    process.start()
+    process.join()"""
+    process = project.run_python(project.write_file("script.py", source))
+    assert process.stdout.startswith("2\n")
+    assert process.stdout == "2\n4\n" or "No module named '__mp_main__'" in process.stderr
+    request.applymarker(
+        pytest.mark.xfail(strict=True, reason="the worker imports `multiply` from __mp_main__")
+    )
+    assert process.stdout == "2\n4\n", process.stderr

@@ -153,3 +153,49 @@ def test_function_that_another_library_holds_counts_by_its_package(
     assert project.run().executed == []
     install_library(site_directory, "units", "2.0", REGISTERED_SOURCE.format(version="2.0"))
     assert project.run().texts[-1] == "2.0\n"
+
+
+@pytest.mark.parametrize("expression", ["len(os.listdir(path))", "1 + os.path.exists(path + '/2.0.txt')"])
+def test_listed_or_probed_data_file_counts_by_its_package(
+    tmp_path, site_directory, cluster, request, expression
+):
+    project, texts = Project(tmp_path), []
+    cells = [f"import os; path = {str(site_directory / 'masks')!r}", f"print({expression})"]
+    for version in ("1.0", "2.0"):
+        install_library(site_directory, "masks", version)
+        write_files(site_directory, {f"masks/{version}.txt": ""})
+        texts.append(project.run(cells).texts[1])
+    assert texts[0] == "1\n"
+    request.applymarker(pytest.mark.xfail(strict=True, reason="only opening a file records its package"))
+    assert texts[1] == "2\n"
+
+
+def test_upgrade_is_noticed_in_a_subdirectory_that_a_pth_file_adds(
+    tmp_path, site_directory, cluster, request
+):
+    project, texts = Project(tmp_path), []
+    # Python processes no .pth file in a directory of PYTHONPATH.
+    write_files(
+        site_directory, {"sitecustomize.py": f"import site; site.addsitedir({str(site_directory)!r})"}
+    )
+    for version in ("1.0", "2.0"):
+        write_files(site_directory, {"heat.pth": "vendor\n", "vendor/heat.py": f"LIMIT = {version}"})
+        texts.append(project.run(["import heat", "print(heat.LIMIT)"]).texts[1])
+    assert texts[0] == "1.0\n"
+    request.applymarker(pytest.mark.xfail(strict=True, reason="the subdirectory has no metadata"))
+    assert texts[1] == "2.0\n"
+
+
+def test_task_uses_a_package_from_an_appended_environment(tmp_path, cluster, request):
+    install_library(directory := tmp_path / "other/site-packages", "heat", "1.0", "def get_limit(): return 1")
+    cells = [
+        f"import recell, sys; sys.path.append({str(directory)!r})",
+        "import heat\nprint(heat.get_limit())",
+        "try: print(recell.task(lambda: COUNT('task') and heat.get_limit()).submit().result())\n"
+        "except Exception as error: print(error)",
+    ]
+    texts = Project(tmp_path).run(cells).texts
+    assert texts[1] == "1\n"
+    assert texts[2] == "1\n" or "No module named 'heat'" in texts[2]
+    request.applymarker(pytest.mark.xfail(strict=True, reason="the worker lacks the entry of sys.path"))
+    assert texts[2] == "1\n"

@@ -363,3 +363,68 @@ def test_time_machine_sets_the_clock(project):
     )
     result = project.run([IMPORTS, "import time_machine", travel, "print(time.time() > 10**9)"])
     assert result.texts[2:] == ["1000000000.0 2001 2001 2001\n", "True\n"]
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        ["import numpy as np", "print(np.array(['today'], dtype='datetime64[D]')[0].item().toordinal() + 0)"],
+        [
+            "import datetime, subprocess",
+            "cutoff = int(subprocess.check_output(['date', '+%s'])) - 86400",
+            "print(datetime.date.fromtimestamp(cutoff).toordinal() + 1)",
+        ],
+        [
+            "import helpers, joblib",
+            "dates = joblib.Parallel(2)(joblib.delayed(helpers.get_today)() for _ in range(2))",
+            "print(dates[0].toordinal() + 0)",
+        ],
+        [
+            "import datetime, time, types\ntimer = types.SimpleNamespace()\nalias = timer",
+            "timer.start = time.time()\nprint(time.time() - timer.start)",
+            "days = range(730_000, 760_000)\n"
+            "starts = {day: time.mktime(datetime.date.fromordinal(day).timetuple()) for day in days}\n"
+            "print(max(day for day in days if starts[day] <= alias.start))",
+        ],
+        [
+            "import datetime, time",
+            "start = time.time()\nprint(time.time() - start)\nif start < 0: start = 0",
+            "days = range(730_000, 760_000)\n"
+            "starts = {day: time.mktime(datetime.date.fromordinal(day).timetuple()) for day in days}\n"
+            "print(max(day for day in days if starts[day] <= start))",
+        ],
+    ],
+    ids=["numpy array", "date command", "module in a pool", "timer with an alias", "rebound timer"],
+)
+def test_indirect_date_reading_is_an_input(project, request, cells):
+    assert project.run(cells).texts[-1] == f"{set_local_date(project, is_next_day=False).toordinal()}\n"
+    expected = set_local_date(project, is_next_day=True)
+    result = project.run()
+    request.applymarker(pytest.mark.xfail(strict=True, reason="the date is not recorded as an input"))
+    assert result.texts[-1] == f"{expected.toordinal()}\n"
+
+
+@pytest.mark.parametrize(
+    ("cells", "is_next_day"),
+    [
+        (["helpers.log(datetime.datetime.now().time())"], False),
+        (["attrs = {}\nattrs['created'] = datetime.datetime.now() - datetime.timedelta(hours=5)"], False),
+        (["def work(): return 1, time.time()\ntotal, end = work()", "print(time.time() - end)"], True),
+        (['!echo "$(date +%F) started"'], True),
+        (
+            [
+                "class Tree:\n    def query(self, points): return points\ntree, points = Tree(), [1]",
+                "today = date.today()\nprint(today)",
+                "print(tree.query(points))",
+            ],
+            True,
+        ),
+    ],
+    ids=["logged time", "shifted stamp", "returned timer", "date command", "unrelated query"],
+)
+def test_reading_that_is_only_reported_is_restored(project, request, cells, is_next_day):
+    project.run([IMPORTS, *cells])
+    set_local_date(project, is_next_day=is_next_day)
+    result = project.run()
+    request.applymarker(pytest.mark.xfail(strict=True, reason="the reading counts as a computation"))
+    assert result.executed == []

@@ -1,5 +1,6 @@
 """What an import read, listed or probed is an input of the work that uses the module, wherever it ran."""
 
+import ast
 import os
 
 import pytest
@@ -133,3 +134,31 @@ def test_tasks_from_other_directories_keep_the_fork_server(project):
         assert directory == str(site.directory)
         server_ids.append(server_id)
     assert len(set(server_ids)) == 1
+
+
+def test_deferred_import_does_not_read_the_configuration_that_a_later_cell_wrote(project, request):
+    pytest.importorskip("zarr", minversion="3")
+    project.environment["RECELL_PRELOAD"] = "engine"  # The import of a preloaded library is not deferred.
+    project.environment["ZARR_CONFIG"] = str(project.write_file("zarr.yaml", "factor: 1"))
+    cells = ["import zarr", "pass", "print(zarr.config.get('factor'))"]
+    assert project.run(cells).texts[2] == "1\n"
+    cells[1] = "with open('zarr.yaml', 'w') as file: file.write('factor: 2')"
+    cells[2] = "print(10 * zarr.config.get('factor'))"
+    result = project.run(cells)
+    request.applymarker(pytest.mark.xfail(strict=True, reason="the import is repeated after cell 2"))
+    assert result.texts[2] == "10\n"
+
+
+def test_tasks_from_one_directory_share_the_import_of_a_library_that_calls_getcwd(project, request):
+    install_module(project, "(len(os.getcwd()), os.getpid())")
+    # A task that changes a signal handler makes the next task start in a new process.
+    task = (
+        "@recell.task\ndef get_process_ids(index):\n    signal.signal(signal.SIGUSR2, lambda *_: None)\n"
+        "    return os.getpid(), sensors.calibrate(1)[1]"
+    )
+    calls = "print(*(get_process_ids.submit(index).result() for index in range(4)), sep='\\n')"
+    lines = project.run(["import os, signal, recell, sensors", task, calls]).texts[2].splitlines()
+    task_ids, importer_ids = zip(*map(ast.literal_eval, lines), strict=True)
+    assert len(set(task_ids)) == 4
+    request.applymarker(pytest.mark.xfail(strict=True, reason="the library is not preloaded"))
+    assert len(set(importer_ids)) < 4

@@ -428,3 +428,12 @@ def test_reading_that_is_only_reported_is_restored(project, request, cells, is_n
     result = project.run()
     request.applymarker(pytest.mark.xfail(strict=True, reason="the reading counts as a computation"))
     assert result.executed == []
+
+
+def test_cutoff_with_hours_from_a_file_executes_every_time(project, request):
+    project.write_file("window.txt", "6h")
+    cutoff = "cutoff = pd.Timestamp.now() - pd.Timedelta(open('window.txt').read())"
+    project.run([IMPORTS, cutoff, "print(cutoff.value + 0)"])
+    result = project.run()
+    request.applymarker(pytest.mark.xfail(strict=True, reason="the source does not show the unit"))
+    assert result.executed == [2, 3]

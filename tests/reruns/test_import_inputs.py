@@ -162,3 +162,26 @@ def test_tasks_from_one_directory_share_the_import_of_a_library_that_calls_getcw
     assert len(set(task_ids)) == 4
     request.applymarker(pytest.mark.xfail(strict=True, reason="the library is not preloaded"))
     assert len(set(importer_ids)) < 4
+
+
+def test_variable_that_only_the_importing_cell_read_is_no_input_of_the_module(project, request):
+    install_module(project, "1", is_local=True)
+    cells = ["import os, sensors\nprint(os.environ.get('USER'))", USES["cell"].format(10)]
+    project.run(cells)
+    result = project.copy_for_colleague().run(cells)
+    assert result.texts == ["colleague\n", "10\n"]
+    request.applymarker(pytest.mark.xfail(strict=True, reason="all variables that the cell read count"))
+    assert result.executed == [1]
+
+
+def test_edit_does_not_rerun_the_users_of_a_library_that_lists_modules(project, request):
+    install_module(project, "int(bool(list(__import__('pkgutil').iter_modules())))")
+    cells = ["import sensors", USES["cell"].format(10), "limit = 1"]
+    project.run(cells)
+    assert project.run(cells).executed == []
+    result = project.run([*cells[:2], "limit = 100"])
+    assert result.texts[1] == "10\n"
+    request.applymarker(
+        pytest.mark.xfail(strict=True, reason="the notebook's size is an input of the import")
+    )
+    assert result.executed == [3]

@@ -20,4 +20,6 @@ The files that I examined were right after their cache was dropped. So the chunk
 **Fix.** A file that the cell has open is not sampled. Until its last close, only its inode is needed.
 
 **Test.** `test_file_is_not_read_while_the_cell_has_it_open` in `tests/outputs/test_close_watch.py`. It shows the read, not the zeros, which need MooseFS and a race.
-A user's own program that reads a file during its write can still cause them.
+The fix was not confirmed by counting zeros: the independent test of it saw none on one machine, also without the fix, and the bug is too rare in edits.
+
+**Open.** That test logged two reads that remain: the save of a file that a thread still writes when its cell ends, and the sample of a file that is renamed while open and then opened again.

@@ -66,7 +66,9 @@ def test_pool_depends_on_the_arguments_only_if_its_process_reads_them(cluster, t
     assert project.run_python(path, "35").stdout.split() == [token, "35"]
 
 
-def test_spawned_child_submits_a_task_of_its_main_module(cluster, tmp_path, request):
+def test_spawned_child_submits_a_task_of_its_main_module(create_cluster, tmp_path, request, monkeypatch):
+    # A worker that has preloaded `multiprocessing` for an earlier test has a module `__mp_main__`.
+    monkeypatch.setenv("RECELL_CLUSTER", str(create_cluster(stores=1, workers=1).cluster_file))
     project = Project(tmp_path)
     source = """import multiprocessing, recell
 def multiply(value, factor):

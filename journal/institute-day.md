@@ -75,7 +75,19 @@ could have run on a witness at that moment. A fixed lifetime would have been sim
 **The question.** Do those fixes remove the collapse on real machines, and what do the faults cost, which the first run never reached?
 
 Other machines of the same sizes, with new data, at 8dd885f1, which also has [cheaper commits](commit-rounds.md) and [a cheaper client](client-cpu.md). The two commits were
-**not alternated**, and each user now has a session of their own, so only large differences mean anything. [Performance](../docs/performance.md#the-main-job-on-many-machines) has the tables.
+**not alternated**, and each user now has a session of their own, so only large differences mean anything.
+
+| The second run's day, each condition added to those above | Edits | Median, s | p90 | Maximum |
+| --- | --- | --- | --- | --- |
+| Workers otherwise idle | 154 | 10.2 | 15 | 27 |
+| Another user's tasks of 60 s on every slot | 177 | 9.2 | 15 | 22 |
+| `gc` | 163 | 17.7 | 28 | 40 |
+| One store machine with 200 disk operations a second and 50 ms of delay | 198 | 15.5 | 24 | 95 |
+| For this row only, 24 workers lack the mount and 24 hang on it | 179 | 14.3 | 29 | 66 |
+| Another store machine is lost | 148 | 41.3 | 58 | 94 |
+| An export of 13 GB, which took 154 s | 402 | 24.8 to 28.6 | 38 to 46 | 56 |
+
+All 1,852 answers were right. A burst behind the long tasks took 51 s. One edit of all blocks took 11.7 s with tasks and 9.5 s with xarray.
 
 | Work | First run | Second run |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A sample of an open file saved zeros
 
-**Found by** the check of answers in a burst of 150 edits on 400 workers, once in about 1,500 edits.
+**Found by** the check of answers in a burst of 150 edits on 400 workers, once in about 2,200 edits.
 
 **Symptom.** The checkpoint had the right `hot_days`, but `hot_days.npy`, which the next cell wrote with `np.save`, began with 496 zeros. The cell was saved with that file, and later runs restored it.
 

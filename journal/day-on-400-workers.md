@@ -84,7 +84,7 @@ That is two pairs, and the first difference in time is within the noise. The ind
 | --- | --- | --- |
 | The day | The client's sequence of steps, on processors of this speed. The stores are no longer most of the wait. | An edit of up to 400 tasks takes 7.0 s: 3.0 s restoring, 0.4 s for the threshold, 1.3 s computing, 0.7 s plotting, and about 1.5 s outside the cells. **With no computing cell at all it would miss the target.** |
 | The burst | The login machines' CPU, and then the slowest store machine | 1,050 CPU seconds on 32 cores are 33 s. Each first edit also starts preload servers. In round 2 the stores took 752 CPU seconds. |
-| The day with a fault | Not found | In round 2, eight large edits of the task notebook took 35 to 68 s, and all but one began within 21 s. In round 3 none did. No `gc` cycle ended within its 150 s, with either commit. |
+| The day with a fault | Not found | In round 2, eight large edits of the task notebook took 35 to 68 s, and all but one began within 21 s. In round 3 none did. No `gc` cycle ended in the 90 s or more of such a phase, with either commit. |
 | First run, xarray | Opening, the client, and one task for each lease | Opening ends at 55 s, with the chunk servers at 91% in an earlier run. The first hash follows 16 s later. 80,000 tasks then have 79,200 leases, each with an upload and a commit, at about 20 ms of a store machine's CPU. |
 
 Keeping a file on its worker removed the repeated reads, and the time moved to the stores. A window of calls is divided among 16 queues and 400 holders, as small maps were [before proxies](proxy-queues.md).

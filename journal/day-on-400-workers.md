@@ -110,3 +110,15 @@ The 282 edits were right, with a median of 5.5 s and a maximum of 24 s. It is on
 
 On the first cluster, one file of 40,000 gave `NetCDF: HDF error` for some minutes, also without recell, and then opened again. It ended an xarray first run, so that cluster has no figure for one.
 Its day had a median of 11.5 s, its burst took 58 s, and the first run with tasks 59 s.
+
+## One user on one machine
+
+1b339b03 and d16e13b3 alternated on 32 cores, whose host had other tenants. The commands were `fair_shares --scenarios no-op` and `edit_overhead --files 1000 --edits 2`. Each figure is one run's median.
+
+| | Before | After |
+| --- | --- | --- |
+| No-op tasks a second | 34,300, 45,600, 34,500 | 32,700, 40,700, 36,100 |
+| Overhead of the heatwave edit, s | 2.47, 1.70, 2.24 | 1.66, 1.76, 1.99 |
+| The same without a preload server, s | 4.48, 3.22, 4.91 | 3.43, 4.04, 4.68 |
+
+No difference exceeds the spread. A loss of a tenth for no-op tasks is not excluded.
